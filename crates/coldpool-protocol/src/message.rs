@@ -258,6 +258,11 @@ pub enum ServiceMessage {
     ReclaimIdleRecords {
         bytes: usize,
     },
+    /// With [`Capabilities::RECORD_SPILLING`], asks a client that shares pages to move the records of that many bytes of
+    /// segments to its spill file, and to release those. Answered like `Reclaim`; the allowance stays.
+    ReclaimSharedRecords {
+        bytes: usize,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -29,6 +29,10 @@ pub struct RecordSpill {
     pub(super) refaults: SegmentRefaults,
     /// No segment is chosen before then.
     pub(super) retry_time: Option<Instant>,
+    /// The size of the shared segments that the service still asks for, until it has the answer.
+    pub(super) requested_bytes: Option<usize>,
+    /// The latest shared segment that has lost its references.
+    pub(super) emptied_id: Option<SegmentId>,
 }
 
 impl RecordSpill {

@@ -2,7 +2,7 @@
 //! that has been chosen is finished.
 //!
 //! Closing a shared segment frees memory only once its other holders have done so too, and only for the service to
-//! grant. So the client takes only cold ones, and waits for none of them.
+//! grant. So the client waits for none of them, and takes only cold ones unless the service asks.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use coldpool_segment::{PAGE_SIZE, SegmentId};
 use super::record_spill_state::Phase;
 use super::segment_refaults::RecordDemand;
 use super::state::Core;
-use crate::allowance::SegmentUsage;
+use crate::allowance::{ReclaimKind, SegmentUsage};
 
 /// How soon the search is repeated after no segment was cold.
 const SEARCH_RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -39,7 +39,8 @@ impl Core {
                 (self.account.get_footprint().owned_segment_bytes > Some(0)
                     || is_connected && self.account.has_shared_segments())
                     && self.records.retry_time.is_none_or(|time| time <= self.get_time())
-                    && self.get_record_demand(is_connected).is_some()
+                    && (self.records.requested_bytes > Some(0)
+                        || self.get_record_demand(is_connected).is_some())
             }
             Phase::Writing { .. } => true,
             Phase::Closing { .. } => false,
@@ -78,13 +79,15 @@ impl Core {
     pub fn begin_record_spill(&mut self, is_connected: bool) -> Option<SegmentId> {
         if let Phase::Idle = self.records.phase {
             let (now, account) = (self.get_time(), &self.account);
-            let demand = match self.get_record_demand(is_connected)? {
-                RecordDemand::Cold if account.allowance.must_spill_segments(&account.get_footprint()) => {
-                    RecordDemand::Any
-                }
-                RecordDemand::Any if account.has_shared_segments() => RecordDemand::Cold,
-                demand => demand,
-            };
+            let is_requested = self.records.requested_bytes > Some(0);
+            let demand =
+                match if is_requested { RecordDemand::Any } else { self.get_record_demand(is_connected)? } {
+                    RecordDemand::Cold if account.allowance.must_spill_segments(&account.get_footprint()) => {
+                        RecordDemand::Any
+                    }
+                    RecordDemand::Any if account.has_shared_segments() && !is_requested => RecordDemand::Cold,
+                    demand => demand,
+                };
             if let Some(usage) = self.records.refaults.find_coldest_segment(now, demand) {
                 self.records.phase = Phase::Writing { usage, start_time: now };
             } else {
@@ -122,12 +125,35 @@ impl Core {
             (self.records.phase, self.records.is_releasing) = (Phase::Idle, false);
             self.spill.delay_reads(self.get_time());
             if self.account.get_footprint().owned_segment_bytes.is_none() {
+                self.records.requested_bytes =
+                    self.records.requested_bytes.map(|bytes| bytes.saturating_sub(usage.size));
+                self.records.emptied_id = Some(usage.id);
                 return self.refaults.record_spilled_records(usage.size);
             }
             if self.has_shortage() {
                 self.spill.begin_period(self.get_time());
             }
             self.record_spilled_records(usage.size);
+        }
+    }
+
+    /// Starts to empty shared segments of `bytes`, or with `None` forgets that request.
+    pub fn request_shared_records(&mut self, bytes: Option<usize>) {
+        self.records.requested_bytes = bytes;
+        self.records.retry_time.take_if(|_| bytes.is_some());
+    }
+
+    /// Makes the answer to that request due once nothing more can be written. The service must first have been told of
+    /// each close, which `is_awaiting_close` denies for a segment.
+    pub fn advance_shared_reclaim(&mut self, is_awaiting_close: impl FnOnce(SegmentId) -> bool) {
+        if self.records.requested_bytes.is_some()
+            && matches!(self.records.phase, Phase::Idle)
+            && (self.records.requested_bytes == Some(0) || !self.should_spill_records(true))
+            && !self.records.emptied_id.is_some_and(is_awaiting_close)
+        {
+            self.records.requested_bytes = None;
+            self.account.allowance.begin_reclaim(0, ReclaimKind::Unused);
+            self.finish_reclaim();
         }
     }
 

@@ -149,6 +149,7 @@ pub fn list_service_messages() -> Vec<ServiceMessage> {
             is_room_reserved: true,
         }),
         ReclaimIdleRecords { bytes: 4 << 20 },
+        ReclaimSharedRecords { bytes: 4096 },
     ]);
     messages
 }

@@ -666,10 +666,13 @@ impl Core {
             );
         }
         let is_owner = context.registry.get_client(client).scope.is_owned;
-        let shared_segments = context.store.iterate_holdings(client).take_while(|_| !is_owner);
+        let iterate_shared_segments = || context.store.iterate_holdings(client).take_while(|_| !is_owner);
         let usage = Usage {
             owned_segment_bytes: if is_owner { context.store.get_held_bytes(client) } else { 0 },
-            shared_segment_bytes: shared_segments
+            exclusive_segment_bytes: iterate_shared_segments()
+                .filter_map(|(_, segment)| (segment.holders.len() == 1).then_some(segment.size))
+                .sum(),
+            shared_segment_bytes: iterate_shared_segments()
                 .map(|(_, segment)| segment.size / segment.holders.len())
                 .sum(),
             stall_microseconds: report

@@ -59,6 +59,7 @@ impl Vm {
             region_bytes: self.region_bytes,
             owned_segment_bytes: footprint.owned_segment_bytes.unwrap_or(0),
             shared_segment_bytes: if self.shares_segments { segment_bytes } else { 0 },
+            exclusive_segment_bytes: if self.shares_segments { segment_bytes } else { 0 },
             spilled_bytes: self.spilled_bytes,
             stall_microseconds: self.stall_microseconds,
             is_under_pressure: self.pressure_tick_count > 0,
@@ -85,12 +86,15 @@ impl Vm {
         }
     }
 
+    fn spill_records(&mut self, segment_bytes: usize) {
+        let bytes = self.evicted_bytes.min(segment_bytes * COMPRESSION_RATIO);
+        (self.evicted_bytes, self.spilled_bytes) = (self.evicted_bytes - bytes, self.spilled_bytes + bytes);
+    }
+
     /// Its records are idle if its whole working set is resident.
     fn spill_idle_records(&mut self, segment_bytes: usize) {
         if self.resident_bytes >= self.working_set_bytes {
-            let bytes = self.evicted_bytes.min(segment_bytes * COMPRESSION_RATIO);
-            (self.evicted_bytes, self.spilled_bytes) =
-                (self.evicted_bytes - bytes, self.spilled_bytes + bytes);
+            self.spill_records(segment_bytes);
         }
     }
 
@@ -194,6 +198,10 @@ impl Host {
                 ServiceMessage::ReclaimIdleRecords { bytes } => {
                     vm.spill_idle_records(bytes);
                     vm.reclaim = Some((RECLAIM_TICK_COUNT, bytes, false, false))
+                }
+                ServiceMessage::ReclaimSharedRecords { bytes } => {
+                    vm.spill_records(bytes);
+                    vm.reclaim = Some((RECLAIM_TICK_COUNT, 0, false, false))
                 }
                 message => panic!("the test does not handle {message:?}"),
             }
@@ -342,14 +350,16 @@ fn vms_within_their_shares_pay_for_a_slow_thrashing_one_only_after_a_timeout() {
 
 #[test]
 fn vm_that_boots_beside_the_segments_of_a_large_one_takes_nothing_from_vms_within_their_shares() {
-    let mut host = Host::start_with_quiet_vms(4096, None);
-    host.start_vm(Vm::new(8192, 8192));
-    host.run_for(150);
-    assert_eq!(host.list_lost_mebibytes()[..QUIET_VM_COUNT], [0; QUIET_VM_COUNT]);
-    host.start_vm(Vm::new(1024, 150));
-    host.run_for(10);
-    assert_eq!(host.vms[QUIET_VM_COUNT + 1].resident_bytes, 150 * MIB);
-    host.assert_quiet_vms_are_unaffected(4096);
+    for shares_segments in [false, true] {
+        let mut host = Host::start_with_quiet_vms(4096, None);
+        host.start_vm(Vm { shares_segments, ..Vm::new(8192, 8192) });
+        host.run_for(150);
+        assert_eq!(host.list_lost_mebibytes()[..QUIET_VM_COUNT], [0; QUIET_VM_COUNT]);
+        host.start_vm(Vm::new(1024, 150));
+        host.run_for(10);
+        assert_eq!(host.vms[QUIET_VM_COUNT + 1].resident_bytes, 150 * MIB);
+        host.assert_quiet_vms_are_unaffected(4096);
+    }
 }
 
 #[test]

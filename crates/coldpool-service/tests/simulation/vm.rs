@@ -286,6 +286,10 @@ impl Vm {
             ServiceMessage::Reclaim { bytes, may_spill } => {
                 self.reclaim(bytes, if may_spill { ReclaimKind::InUse } else { ReclaimKind::Unused })
             }
+            ServiceMessage::ReclaimSharedRecords { .. } => {
+                self.files.keys().next().copied().into_iter().for_each(|id| self.spill_records(id));
+                self.reclaim(0, ReclaimKind::Unused)
+            }
             ServiceMessage::ReclaimByCompression { bytes } => self.reclaim(bytes, ReclaimKind::ByCompression),
             ServiceMessage::Admitted => {
                 self.allowance.mark_admitted();

@@ -73,3 +73,36 @@ fn isolated_vms_within_their_shares_lose_no_page_to_an_incompressible_neighbor()
 fn sharing_vms_within_their_shares_lose_no_page_to_a_thrashing_neighbor() -> Result<()> {
     check_quiet_vms(true, PageClass::Private)
 }
+
+/// The neighbor is idle, so only the service can make it spill.
+#[test]
+fn vm_boots_at_the_expense_of_the_segments_of_an_idle_neighbor() -> Result<()> {
+    const LARGE_VM_MIB: usize = 160;
+    for shares_pages in [false, true] {
+        let disk = LoopDisk::create_in("/dev/shm".as_ref(), "ext4", 512 << 20)?;
+        let spill_parent = Some(disk.root.get_spill_directory());
+        let config =
+            HostConfig { shares_pages, spill_parent, max_overcommit: Some(4), ..HostConfig::new(128) };
+        let mut host = ConfiguredHost::start(config)?;
+        let mut neighbor = host.attach_vm(DOMAIN, 1, LARGE_VM_MIB)?;
+        for start in neighbor.get_all_pages().step_by(4096) {
+            let pages = start..start + 4096;
+            neighbor.execute::<()>(&Command::Rewrite { pages: pages.clone(), class: PageClass::Private })?;
+            neighbor.execute::<usize>(&Command::Evict { pages, timeout: TIMEOUT })?;
+        }
+        let object_bytes = host.service.get_status()?.usage.object_bytes;
+        assert!(object_bytes > 48 * MIB, "{object_bytes}");
+        let start_vm = |seed| host.start_filled_vm(DOMAIN, seed, 20, PageClass::Random);
+        let mut vms = (2..=4).map(start_vm).collect::<Result<Vec<_>>>()?;
+        wait_until(TIMEOUT, "every VM to get its share", || {
+            vms.iter_mut().try_fold(true, |is_resident, vm| {
+                vm.execute::<()>(&Command::Rewrite { pages: vm.get_all_pages(), class: PageClass::Random })?;
+                Ok(is_resident && get_statistics(vm)?.resident_bytes == 20 * MIB)
+            })
+        })
+        .with_context(|| format!("{:?}", host.service.get_status().map(|status| status.domains)))?;
+        host.service.wait_for_status(TIMEOUT, |status| status.usage.spilled_record_bytes > 0)?;
+        neighbor.verify_all()?;
+    }
+    Ok(())
+}

@@ -213,6 +213,7 @@ impl RandomClient {
             ServiceMessage::Reclaim { bytes, .. }
             | ServiceMessage::ReclaimUncovered { bytes }
             | ServiceMessage::ReclaimByCompression { bytes }
+            | ServiceMessage::ReclaimSharedRecords { bytes }
             | ServiceMessage::ReclaimRestored { bytes } => {
                 let returned_bytes =
                     random.draw_item(&[0, bytes / 2, bytes, bytes]).min(self.allowance_bytes);

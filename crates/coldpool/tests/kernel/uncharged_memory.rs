@@ -47,18 +47,40 @@ fn known_issue_unpooled_memory_exceeds_the_budget() {
 }
 
 #[test]
+fn start_with_a_budget_below_the_segments_moves_their_records_to_the_disk() -> Result<()> {
+    for shares_pages in [false, true] {
+        let mut host = ConfiguredHost::start(HostConfig { shares_pages, ..HostConfig::new(256) })?;
+        let mut vm = host.start_filled_vm(DOMAIN, 1, 128, coldpool_testbed::PageClass::Private)?;
+        assert_eq!(evict_in_steps(&mut vm)?, vm.get_page_count());
+        host.restart_with_config(|config| config.budget_mib = 40)?;
+        host.service.wait_for_recovery(1, TIMEOUT)?;
+        host.service.wait_for_status(TIMEOUT, |status| {
+            status.committed_bytes <= 40 * MIB && status.usage.spilled_record_bytes > 0
+        })?;
+        host.restart_with_config(|config| config.budget_mib = 256)?;
+        vm.verify_all()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn known_issue_start_with_a_budget_below_the_segments_exceeds_it() -> Result<()> {
     let mut host = ConfiguredHost::start(HostConfig { shares_pages: true, ..HostConfig::new(256) })?;
-    let mut vm = host.start_filled_vm(DOMAIN, 1, 160, coldpool_testbed::PageClass::Private)?;
-    assert_eq!(evict_in_steps(&mut vm)?, vm.get_page_count());
+    let start_vm = |_| {
+        let mut vm = host.start_filled_vm(DOMAIN, 1, 128, coldpool_testbed::PageClass::Private)?;
+        assert_eq!(evict_in_steps(&mut vm)?, vm.get_page_count());
+        Ok(vm)
+    };
+    // Both have the same pages.
+    let mut vms = (0..2).map(start_vm).collect::<Result<Vec<_>>>()?;
     host.restart_with_config(|config| config.budget_mib = 48)?;
-    host.service.wait_for_recovery(1, TIMEOUT)?;
+    host.service.wait_for_recovery(2, TIMEOUT)?;
     // No event shows that the service has stopped reclaiming.
     std::thread::sleep(std::time::Duration::from_secs(5));
     let status = host.service.get_status()?;
     let result = (status.committed_bytes <= 48 * MIB).then_some(()).context("the budget is exceeded");
     assert!(result.is_ok() || status.admissible_bytes == 0, "a VM is admissible beyond the budget");
     host.restart_with_config(|config| config.budget_mib = 256)?;
-    vm.verify_all()?;
+    vms[1].verify_all()?;
     expect_failure("the budget is exceeded", result)
 }

@@ -102,6 +102,9 @@ impl ControlThread {
             ServiceMessage::ReclaimIdleRecords { bytes } => {
                 self.begin_reclaim(bytes, ReclaimKind::IdleRecords)
             }
+            ServiceMessage::ReclaimSharedRecords { bytes } => {
+                shared.lock().core.request_shared_records(Some(bytes))
+            }
             ServiceMessage::ReclaimUncovered { bytes } => self.begin_reclaim(bytes, ReclaimKind::Uncovered),
             ServiceMessage::ReclaimRestored { bytes } => {
                 self.settings.suspend_protection(&mut shared.lock());

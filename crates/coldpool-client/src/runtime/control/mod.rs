@@ -33,7 +33,6 @@ use std::time::{Duration, Instant};
 
 use coldpool_linux::mapping::MappedArray;
 use coldpool_linux::process::run_and_erase;
-use coldpool_linux::thread::Yielder;
 use coldpool_protocol::{EvictionMode, MAX_MESSAGE_SIZE, MaxStall, UnpooledRequest, VmName};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
@@ -263,6 +262,7 @@ impl ControlThread {
         self.late_admission.reset_connection();
         self.shared.set_connected(false);
         self.shared.lock().core.account.allowance.finish_reclaim();
+        self.shared.lock().core.request_shared_records(None);
         self.publisher.end_exchange(&self.shared);
         self.advance_admission();
     }
@@ -378,8 +378,13 @@ impl ControlThread {
         if state.core.records.is_closing() {
             drop(state);
             self.release_segments(&[]);
-            self.shared.run_step(&mut Yielder::default(), |state| state.core.finish_record_spill());
+            state = self.shared.lock();
+            state.core.finish_record_spill();
         }
+        let segments = &self.shared.store.segments;
+        state.core.advance_shared_reclaim(|id| {
+            segments.find_segment(id).is_some_and(|(slot, _)| !segments.is_referenced(slot))
+        });
     }
 
     fn advance_pressure_reclaim(&mut self) {

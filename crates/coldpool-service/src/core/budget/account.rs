@@ -48,6 +48,8 @@ pub enum ReclaimKind {
     IdleRecords,
     Compression,
     Spilling,
+    /// Spilling of the records in segments that no allowance covers. It returns those segments instead of allowance.
+    SharedRecords,
     /// Spilling of what a restore protects, while the minimums exceed the limit.
     Restored,
 }
@@ -64,6 +66,8 @@ pub struct Usage {
     pub owned_segment_bytes: usize,
     /// Its part of the segments that no allowance covers.
     pub shared_segment_bytes: usize,
+    /// The part of that in segments that no other client holds.
+    pub exclusive_segment_bytes: usize,
     /// The time for which its guest has waited since the client started.
     pub stall_microseconds: usize,
     pub has_evicted_pages: bool,

@@ -136,7 +136,9 @@ impl AllowancePlanner<'_> {
 
     /// What is missing for `needed_bytes` even if every client falls to its share.
     fn get_shortfall_within_shares(&self, needed_bytes: usize, free_bytes: isize) -> usize {
-        get_shortfall(needed_bytes, free_bytes).saturating_sub(self.pool.get_total(Total::AboveShare))
+        get_shortfall(needed_bytes, free_bytes).saturating_sub(
+            self.pool.get_total(Total::AboveShare) + self.pool.get_total(Total::SegmentsAboveShare),
+        )
     }
 
     /// The most urgent receiver, if it holds its claim of `level` and no higher one.
@@ -179,6 +181,15 @@ impl AllowancePlanner<'_> {
         };
         // An eighth at a time, so that no VM loses hot pages while others keep cold ones.
         bytes.min(offset / 8)
+    }
+
+    /// What a client must free of the `segment_bytes` that take it beyond its share. Allowance beyond a share goes first.
+    pub fn plan_shared_records(&self, segment_bytes: usize, free_bytes: isize) -> usize {
+        let shortfall_bytes = get_shortfall(self.get_deficit(Level::Share), free_bytes);
+        match shortfall_bytes.saturating_sub(self.pool.get_total(Total::AboveShare)) {
+            0 => 0,
+            bytes => (bytes + self.get_share_reserve_bytes()).min(segment_bytes),
+        }
     }
 
     /// What `victim`, with `offset` above its minimum, must give up even if that takes the disk.

@@ -325,15 +325,21 @@ impl Budget {
             account.peak_region_bytes = account.peak_region_bytes.max(admitted_bytes.min(usage.region_bytes));
             account.admitted_minimum_bytes = account.admitted_minimum_bytes.min(usage.minimum_bytes);
             let session = account.session.as_mut()?;
-            let previous_bytes = session.usage.replace(usage).map_or(0, |previous| previous.resident_bytes);
-            if usage.resident_bytes != previous_bytes {
-                session.is_shrinking = usage.resident_bytes < previous_bytes;
+            let previous = session.usage.replace(usage).unwrap_or_default();
+            if usage.resident_bytes != previous.resident_bytes {
+                session.is_shrinking = usage.resident_bytes < previous.resident_bytes;
             }
             let is_displaced = session.reclaim.is_some_and(|reclaim| reclaim.kind == ReclaimKind::Restored);
             let displaced_bytes = account.displaced_bytes + if is_displaced { returned_bytes } else { 0 };
             account.displaced_bytes =
                 if usage.is_restored { displaced_bytes.min(usage.spilled_bytes) } else { 0 };
             let reclaim = session.reclaim.as_mut()?;
+            let returned_bytes = match reclaim.kind {
+                ReclaimKind::SharedRecords => {
+                    previous.shared_segment_bytes.saturating_sub(usage.shared_segment_bytes)
+                }
+                _ => returned_bytes,
+            };
             reclaim.returned_bytes += returned_bytes;
             if !answers_reclaim {
                 let has_progress = returned_bytes >= MIN_TRANSFER_BYTES;
@@ -485,7 +491,11 @@ impl Budget {
         now: Time,
         outbox: &mut Outbox,
     ) {
-        let bytes = bytes.min(self.get_allowance_bytes(client));
+        let bytes = if kind == ReclaimKind::SharedRecords {
+            bytes
+        } else {
+            bytes.min(self.get_allowance_bytes(client))
+        };
         self.update_session(client, |session| {
             session.reclaim =
                 Some(Reclaim { kind, bytes, returned_bytes: 0, is_overdue: false, is_stalled: false });
@@ -498,6 +508,7 @@ impl Budget {
             ReclaimKind::Compression => ServiceMessage::ReclaimByCompression { bytes },
             ReclaimKind::IdleRecords => ServiceMessage::ReclaimIdleRecords { bytes },
             ReclaimKind::Spilling => ServiceMessage::Reclaim { bytes, may_spill: true },
+            ReclaimKind::SharedRecords => ServiceMessage::ReclaimSharedRecords { bytes },
             ReclaimKind::Restored => ServiceMessage::ReclaimRestored { bytes },
         };
         outbox.send(client, message);

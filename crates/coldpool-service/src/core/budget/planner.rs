@@ -160,6 +160,7 @@ impl AllowancePlanner<'_> {
             ReclaimKind::IdleRecords,
             ReclaimKind::Compression,
             ReclaimKind::Spilling,
+            ReclaimKind::SharedRecords,
             ReclaimKind::Restored,
         ]
         .into_iter()
@@ -193,6 +194,7 @@ impl AllowancePlanner<'_> {
                 (ReclaimKind::IdleRecords, _) => self.plan_idle_records(offset, verified_bytes),
                 (ReclaimKind::Compression, _) => self.plan_compression(victim, offset, verified_bytes),
                 (ReclaimKind::Spilling, _) => self.plan_spilling(victim, offset, verified_bytes),
+                (ReclaimKind::SharedRecords, _) => self.plan_shared_records(offset, verified_bytes),
                 // A quarter at a time, so that all restored VMs take part.
                 (ReclaimKind::Restored, _) => self.get_unreclaimable_deficit(verified_bytes).min(offset / 4),
             };

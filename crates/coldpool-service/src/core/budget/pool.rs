@@ -54,6 +54,8 @@ pub enum Total {
     ExitHelpers,
     /// What reclaims can take before a client falls below its equal share.
     AboveShare,
+    /// What [`ReclaimKind::SharedRecords`] can take beyond that.
+    SegmentsAboveShare,
     /// What the clients that stall for lack of memory are about to use beyond their allowances.
     StalledDeficit,
     /// The clients among which the shares are divided.
@@ -106,6 +108,7 @@ impl ClientSummary {
         let [minimum_bytes, _, used_bytes, imminent_bytes, _, demand_bytes] = claims;
         let shared_bytes = account.get_usage().map_or(0, |(_, usage)| usage.shared_segment_bytes);
         // The operator's restore entitles a client to its full size.
+        let total_share_bytes = share_bytes.max(account.restore_limit_bytes);
         let share_bytes = share_bytes.saturating_sub(shared_bytes).max(account.restore_limit_bytes);
         let urgent_bytes = if account.has_priority() { used_bytes } else { minimum_bytes };
         claims[Level::Share as usize] = imminent_bytes.min(share_bytes).max(urgent_bytes);
@@ -185,6 +188,16 @@ impl ClientSummary {
         let above_bytes = held_bytes.saturating_sub(share_bytes.max(kept_bytes));
         let is_above_share = may_spill && above_bytes >= MIN_TRANSFER_BYTES;
         set_total(Total::AboveShare, if is_above_share { above_bytes } else { 0 });
+        let can_spill_segments = may_spill
+            && usage.can_spill_records
+            && usage.minimum_bytes < usage.demand_bytes
+            && session.declined_kind != Some(ReclaimKind::SharedRecords)
+            && session.reclaim.is_none_or(|reclaim| !reclaim.is_stalled);
+        let segment_bytes =
+            (kept_bytes + shared_bytes).saturating_sub(total_share_bytes).min(usage.exclusive_segment_bytes);
+        let segment_bytes =
+            Some(segment_bytes).filter(|bytes| can_spill_segments && *bytes >= MIN_TRANSFER_BYTES);
+        set_total(Total::SegmentsAboveShare, segment_bytes.unwrap_or(0));
 
         let get_rank = |level: Level| {
             Some(Rank::new(
@@ -213,6 +226,7 @@ impl ClientSummary {
             set_total(Total::Unused, unused.map_or(0, |rank| rank.offset));
             set_rank(ReclaimKind::Unused, unused);
             set_rank(ReclaimKind::Spilling, victim_rank.filter(|_| may_spill));
+            set_rank(ReclaimKind::SharedRecords, segment_bytes.map(|bytes| Rank::new(None, bytes)));
             if usage.is_restored
                 && session.declined_kind != Some(ReclaimKind::Restored)
                 && !usage.is_spill_failed
