@@ -61,6 +61,7 @@ Each entry records one design decision: the problem, every option with its numbe
 | [A full host](full-host.md) | One order of reclaim. Records go to disk in place of pages that would return, which ends the collapse after a wake-up |
 | [Memory pressure](memory-pressure.md) | A VM at its allowance compresses before it spills. Its choice of victims is **replaced** by [one order of reclaim](full-host.md) and [equal shares](fairness.md) |
 | [Segments in the VM's own allowance](owned-segments.md) | An isolated VM's segments count against its allowance, and it can free each one alone |
+| [Records on disk](disk-tier.md) | Records share spill slots with those that they refer to, so a fault reads one slot and garbage needs no reservation |
 | [Spill space that cannot be used](unusable-spill-space.md) | Spill space covers memory only while it is usable |
 
 ## Format and codecs

@@ -62,3 +62,5 @@ and with a threshold of 0 they stay. A reclaim that takes only pages of a given 
 Segments cannot be spilled. A VM whose segments have filled what the others left keeps that memory, and a VM that boots or wakes later then shares the rest with the quiet ones.
 A limit of one share on segments would prevent that, but would make a large cold VM among small ones spill raw pages. Records on disk are the fix, and the planner needs no change for them.
 The test with real processes met this limit when the fast tier lowered the ratio: 117 MiB of segments in a budget of 256 left the later VM short in 3 of 7 runs. Its neighbor is now smaller.
+
+[Records on disk](disk-tier.md) have since removed that limit, and the neighbor has its size again. The planner did need a change.

@@ -25,6 +25,8 @@ It reaches the budget only in the first case. The floors remain, a shared segmen
 The test's VM was also still above its budget after 5 s. A wrong digit in the budget moved the whole compressed pool to the disk, which the check of a reload exists to prevent,
 and unpooled memory would cause the same kind of deficit. So it was dropped.
 
+[Records on disk](../disk-tier.md) have since closed the first case, also in a domain that shares pages. Segments that several VMs hold remain.
+
 ## Test
 
 `kernel/uncharged_memory.rs`: `known_issue_start_with_a_budget_below_the_segments_exceeds_it`.
