@@ -12,6 +12,8 @@ mod format;
 mod identifiers;
 mod page;
 mod placement;
+#[allow(unsafe_code)]
+mod prefetch;
 mod profile;
 mod reader;
 mod record;

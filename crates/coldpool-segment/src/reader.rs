@@ -28,6 +28,9 @@ use crate::{
 pub trait SegmentSource {
     fn read_bytes(&self, offset: usize, buffer: &mut [u8]) -> io::Result<()>;
 
+    /// Announces a read at `offset`. A mapped source loads those bytes into the CPU's cache meanwhile.
+    fn prefetch_bytes(&self, _offset: usize) {}
+
     /// Returns base `id` if it stays available for as long as this segment. [`read_base_ids`] lists the ones it needs.
     fn find_base(&self, _id: BaseId) -> Option<&Base> {
         None
@@ -63,6 +66,10 @@ impl SegmentSource for SealedFile {
 }
 
 impl SegmentSource for SealedMapping {
+    fn prefetch_bytes(&self, offset: usize) {
+        self.get(offset).inspect(|byte| crate::prefetch::prefetch(*byte));
+    }
+
     fn read_bytes(&self, offset: usize, buffer: &mut [u8]) -> io::Result<()> {
         self[..].read_bytes(offset, buffer)
     }

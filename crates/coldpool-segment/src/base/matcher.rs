@@ -26,6 +26,11 @@ impl BaseMatcher {
         fingerprints.iter().map(|fingerprint| self.find_equal_page(*fingerprint)).collect()
     }
 
+    /// Starts the cache misses of a later [`Self::find_equal_page`].
+    pub fn prefetch_page(&self, fingerprint: Fingerprint) {
+        self.bases.iter().for_each(|base| base.prefetch_bucket(fingerprint.to_u64()));
+    }
+
     /// A base page is checked each time, so a damaged one is never offered and no state records that.
     pub fn find_equal_page(&mut self, fingerprint: Fingerprint) -> Option<BaseLocation> {
         let (base_index, page) = self.bases.iter().enumerate().find_map(|(base_index, base)| {

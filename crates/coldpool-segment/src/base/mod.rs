@@ -144,16 +144,22 @@ impl<S: SegmentSource + ?Sized> Base<S> {
         self.find_equal_page(fingerprint).is_some()
     }
 
-    /// Loads what [`Self::find_equal_page`] reads into the CPU cache. In loops this short, the misses overlap.
+    /// Starts to load the bucket of `key` into the CPU's cache.
+    pub(crate) fn prefetch_bucket(&self, key: u64) {
+        self.header.get_bucket_offset(key).inspect(|offset| self.source.prefetch_bytes(*offset));
+    }
+
+    /// Loads what [`Self::find_equal_page`] reads into the CPU's cache, so that the misses overlap.
     pub(crate) fn prefetch_pages(&self, fingerprints: &[Fingerprint]) {
         let keys = || fingerprints.iter().map(|fingerprint| fingerprint.to_u64());
-        let buckets: Vec<_> = keys().map(|key| self.read_bucket(key)).collect();
-        let pages: Vec<_> =
-            buckets.iter().zip(keys()).flat_map(|(bucket, key)| bucket.find_pages(key)).collect();
-        let entries: Vec<_> = pages.into_iter().filter_map(|page| self.read_entry(page)).collect();
-        for offset in entries.iter().filter_map(|entry| entry.offset.get().try_into().ok()) {
-            let _ = self.source.read_bytes(offset, &mut [0]);
-        }
+        keys().for_each(|key| self.prefetch_bucket(key));
+        let mut pages = Vec::new();
+        keys().for_each(|key| pages.extend(self.read_bucket(key).find_pages(key)));
+        let entry_offsets = pages.iter().filter_map(|page| self.header.get_entry_offset(*page));
+        entry_offsets.for_each(|offset| self.source.prefetch_bytes(offset));
+        let entries = pages.into_iter().filter_map(|page| self.read_entry(page));
+        let offsets = entries.filter_map(|entry| entry.offset.get().try_into().ok());
+        offsets.for_each(|offset| self.source.prefetch_bytes(offset));
     }
 
     pub(crate) fn find_equal_page(&self, fingerprint: Fingerprint) -> Option<PageIndex> {
@@ -164,7 +170,6 @@ impl<S: SegmentSource + ?Sized> Base<S> {
 
     /// Returns the page that has the most of `features`, with their number.
     pub(crate) fn find_similar_page(&self, features: &Features) -> Option<(usize, PageIndex)> {
-        // All buckets are read before any is searched, so that their cache misses overlap.
         let mut buckets = [Bucket::default(); index::FEATURE_COUNT];
         for (bucket, key) in buckets.iter_mut().zip(features.iterate_keys()) {
             *bucket = self.read_bucket(key);

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use arrayvec::ArrayVec;
 
 use super::features::{BloomFilter, FeatureSet, Features};
+use super::filters::select_conversion;
 use super::history::{Closure, History, MAX_CANDIDATES, Summary};
-use super::sources::{PageId, PageSources, ReadEarlierPage};
+use super::sources::{BaseSearch, PageId, PageSources, ReadEarlierPage};
 use super::{MAX_REFERENCES, PayloadEncoder, References};
 use crate::{Base, Page, PageIndex};
 
@@ -101,7 +102,13 @@ impl DenseEncoder {
         payload: &mut Vec<u8>,
     ) -> EncodedRecord {
         let features = Features::compute(page);
-        let candidates = self.find_candidates(page, &features, read_earlier);
+        // The lookups miss the cache about 160 times, which overlaps with the work that does not depend on them.
+        let (first_hashes, last_hashes) = features.get_hashes().split_at(features.get_hashes().len() / 2);
+        self.history.prefetch_buckets(first_hashes);
+        let base_search = self.sources.begin_base_search(page);
+        self.history.prefetch_buckets(last_hashes);
+        let conversion = select_conversion(page);
+        let candidates = self.find_candidates(&features, base_search, read_earlier);
         let mut selection = self.select_references(&candidates, default_segment);
         for (position, candidate) in candidates.iter().enumerate() {
             if let Some(segment) = candidate.segment
@@ -119,7 +126,7 @@ impl DenseEncoder {
         });
         let pages: ArrayVec<_, MAX_REFERENCES> =
             slots.iter().map(|slot| self.sources.get_page(*slot)).collect();
-        let kept_count = self.payload_encoder.encode_with_fewer_references(page, &pages, payload);
+        let kept_count = self.payload_encoder.encode_with_fewer_references(page, conversion, &pages, payload);
         drop(pages);
         selection.candidates.truncate(kept_count.unwrap_or(0));
 
@@ -153,8 +160,8 @@ impl DenseEncoder {
 
     fn find_candidates(
         &mut self,
-        page: &Page,
         features: &Features,
+        base_search: Option<BaseSearch>,
         read_earlier: &mut ReadEarlierPage,
     ) -> ArrayVec<Candidate, { MAX_CANDIDATES + 2 }> {
         let mut candidates = ArrayVec::new();
@@ -167,7 +174,7 @@ impl DenseEncoder {
         if candidates.iter().all(|candidate: &Candidate| {
             candidate.features.count_features() as usize * 100
                 < features.get_hashes().len() * SKIP_BASE_PERCENT + 1
-        }) && let Some(id) = self.sources.find_base_page(page)
+        }) && let Some(id) = base_search.and_then(|search| self.sources.finish_base_search(&search))
             && let Some(slot) = self.sources.load_page(id, read_earlier)
         {
             let filter = BloomFilter::new(&Features::compute(self.sources.get_page(slot)));

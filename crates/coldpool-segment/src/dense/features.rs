@@ -3,6 +3,7 @@
 use multiversion::multiversion;
 
 use super::bytes::{build_array, compare_bytes, get_array, load_u32, load_u64};
+use crate::prefetch::prefetch;
 use crate::{PAGE_SIZE, Page};
 
 pub const MAX_FEATURES: usize = 256;
@@ -123,6 +124,10 @@ impl BloomFilter {
             words[index] |= bits;
         }
         Self(words)
+    }
+
+    pub fn prefetch(&self) {
+        self.0.iter().step_by(16).chain(self.0.last()).for_each(prefetch);
     }
 
     /// Returns the false positives per 1,024 lookups, with a margin of a half.

@@ -6,6 +6,7 @@ use coldpool_linux::mapping::advise_huge_pages;
 use super::MAX_DECODED_RECORDS;
 use super::features::{BloomFilter, FeatureSet, Features, MAX_FEATURES};
 use super::sources::PageId;
+use crate::prefetch::prefetch;
 
 /// Only this many of the most recent pages are candidates, which bounds the memory.
 const MAX_PAGES: usize = 1 << 16;
@@ -54,6 +55,14 @@ pub struct Summary {
     pub closure: Closure,
     pub page: PageId,
     pub segment: u16,
+}
+
+impl Summary {
+    fn prefetch(&self) {
+        self.filter.prefetch();
+        prefetch(&self.closure);
+        prefetch(&self.segment);
+    }
 }
 
 /// A slot has 16 bits of a feature above the position of a [`Summary`]. The most recent slot comes first.
@@ -110,6 +119,11 @@ impl History {
         }
     }
 
+    /// Starts the cache misses of [`Self::find_candidates`] for some of a page's feature `hashes`.
+    pub fn prefetch_buckets(&self, hashes: &[u32]) {
+        hashes.iter().for_each(|hash| prefetch(&self.buckets[self.select_bucket(*hash)]));
+    }
+
     /// Yields the pages with the most of `features`, and the previous page.
     pub fn find_candidates(&self, features: &Features) -> impl Iterator<Item = &Summary> {
         // All buckets are read before any is searched, so that their cache misses overlap.
@@ -148,6 +162,7 @@ impl History {
             .collect();
         let previous = self.page_count.checked_sub(1).map(|count| count % self.capacity);
         positions.extend(previous.filter(|previous| !positions.contains(previous)));
+        positions.iter().for_each(|position| self.summaries[*position].prefetch());
         positions.into_iter().map(|position| &self.summaries[position])
     }
 

@@ -31,6 +31,8 @@ pub struct Parser {
     heads: [u16; 1 << HASH_BITS],
     /// For each index, the previous one with the same hash, or zero.
     chains: [u16; 1 << 16],
+    /// Those of one page, by their index modulo 4.
+    hashes: [[u16; PAGE_SIZE / 4]; 4],
 }
 
 /// `saving << 32 | length << 16 | offset`, where the saving is in quarter bits. The best match is the largest.
@@ -38,7 +40,7 @@ type Match = i64;
 
 impl Parser {
     pub fn new() -> Box<Self> {
-        Box::new(Self { heads: [0; _], chains: [0; _] })
+        Box::new(Self { heads: [0; _], chains: [0; _], hashes: [[0; _]; _] })
     }
 
     /// Replaces `sequences` by those of the page of `window`.
@@ -108,7 +110,7 @@ fn build_chains(parser: &mut Parser, window: &Window, reference_count: usize) {
 fn insert_page<const STEP: usize>(parser: &mut Parser, window: &Window, start: usize) {
     let start = start & 0xf000;
     // Each phase is a sequence of adjacent 32-bit words, so it vectorizes.
-    let mut hashes = [[0_u16; PAGE_SIZE / 4]; 4];
+    let hashes = &mut parser.hashes;
     for phase in (0..4).step_by(STEP) {
         let words = window.0[start + phase..][..PAGE_SIZE].as_chunks().0;
         let previous_words = window.0[start + phase - 1..][..PAGE_SIZE].as_chunks().0;

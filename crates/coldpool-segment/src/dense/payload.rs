@@ -56,19 +56,20 @@ impl PayloadEncoder {
     /// # Panics
     /// If there are more than [`MAX_REFERENCES`] `references`.
     pub fn encode(&mut self, page: &Page, references: &[&Page], payload: &mut Vec<u8>) -> bool {
-        let filters = self.parse_page(page, references);
+        let filters = self.parse_page(page, filters::select_conversion(page), references);
         self.write_payload(&filters, references.len(), payload)
     }
 
     /// Like [`Self::encode`], but leaves out the last references if the payload needs none of them. Returns the
-    /// number of references that it keeps.
+    /// number of references that it keeps. `conversion` comes from [`filters::select_conversion`].
     pub(super) fn encode_with_fewer_references(
         &mut self,
         page: &Page,
+        conversion: (Conversion, bool),
         references: &[&Page],
         payload: &mut Vec<u8>,
     ) -> Option<usize> {
-        let filters = self.parse_page(page, references);
+        let filters = self.parse_page(page, conversion, references);
         let reference_count = match filters.predictor {
             Some(predictor) => usize::from(predictor == Predictor::Reference),
             None => count_used_references(&self.sequences, references.len()),
@@ -77,8 +78,12 @@ impl PayloadEncoder {
     }
 
     /// Fills the window and the sequences.
-    fn parse_page(&mut self, page: &Page, references: &[&Page]) -> Filters {
-        let (conversion, has_words) = filters::select_conversion(page);
+    fn parse_page(
+        &mut self,
+        page: &Page,
+        (conversion, has_words): (Conversion, bool),
+        references: &[&Page],
+    ) -> Filters {
         let mut conversions = ArrayVec::new();
         for (number, source) in [page].iter().chain(references).enumerate() {
             let mut conversion = conversion;

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use arrayvec::ArrayVec;
+
 use super::Reference;
 use crate::base::Features;
 use crate::codec::{Decompressor, MAPPING_EXPECTATION};
@@ -56,6 +58,11 @@ impl BasePageReader {
     }
 }
 
+pub struct BaseSearch {
+    features: Features,
+    positions: ArrayVec<usize, 2>,
+}
+
 pub struct PageSources {
     bases: Vec<Arc<Base>>,
     /// For each base, a moving average of how often a search found a page.
@@ -94,19 +101,28 @@ impl PageSources {
         }
     }
 
-    /// A search costs eight cache misses per base, and a VM has one image, so most searches cover one base.
-    pub fn find_base_page(&mut self, page: &Page) -> Option<PageId> {
+    /// Starts the cache misses of a search, eight per base. A VM has one image, so most searches cover one base.
+    pub fn begin_base_search(&self, page: &Page) -> Option<BaseSearch> {
         let best_position = (0..self.bases.len()).max_by_key(|position| self.hit_rates[*position])?;
-        self.search_count += 1;
-        let other_position = (self.search_count.is_multiple_of(OTHER_BASE_INTERVAL) && self.bases.len() > 1)
-            .then(|| best_position + 1 + self.search_count / OTHER_BASE_INTERVAL % (self.bases.len() - 1))
+        let search_count = self.search_count + 1;
+        let other_position = (search_count.is_multiple_of(OTHER_BASE_INTERVAL) && self.bases.len() > 1)
+            .then(|| best_position + 1 + search_count / OTHER_BASE_INTERVAL % (self.bases.len() - 1))
             .map(|position| position % self.bases.len());
-        let features = Features::compute(page);
-        let candidates = other_position.into_iter().chain([best_position]).filter_map(|position| {
-            self.bases[position].find_similar_page(&features).map(|(count, index)| (count, position, index))
+        let (features, positions) =
+            (Features::compute(page), other_position.into_iter().chain([best_position]));
+        for position in positions.clone() {
+            features.iterate_keys().for_each(|key| self.bases[position].prefetch_bucket(key));
+        }
+        Some(BaseSearch { features, positions: positions.collect() })
+    }
+
+    pub fn finish_base_search(&mut self, BaseSearch { features, positions }: &BaseSearch) -> Option<PageId> {
+        self.search_count += 1;
+        let candidates = positions.iter().filter_map(|&position| {
+            self.bases[position].find_similar_page(features).map(|(count, index)| (count, position, index))
         });
         let (_, position, index) = candidates.max_by_key(|(count, ..)| *count)?;
-        if other_position.is_some() {
+        if positions.len() > 1 {
             self.hit_rates.iter_mut().for_each(|rate| *rate -= *rate / 16);
             self.hit_rates[position] += 256;
         }
