@@ -4,7 +4,7 @@ use std::io;
 
 use arrayvec::ArrayVec;
 
-use super::{PageReader, ReadError, SegmentSource};
+use super::{PageReader, ReadError, SegmentSource, get_base};
 use crate::{
     Header, MAX_DECODED_RECORDS, MAX_REFERENCES, PageIndex, RecordKind, Reference, SegmentFormat, SegmentId,
 };
@@ -116,10 +116,12 @@ impl PageComparator {
         for pair in &references {
             match *pair {
                 (Reference::Segment(_), Reference::Segment(_)) => {}
-                // Each segment may have its own copy of the base.
                 (first, Reference::Base(location)) if first == Reference::Base(location) => {
-                    source_reader.records.verify_base_page(source, location)?;
-                    target_reader.records.verify_base_page(target, location)?;
+                    // Each segment may have its own copy of the base.
+                    if !std::ptr::addr_eq(get_base(source, location)?, get_base(target, location)?) {
+                        source_reader.records.verify_base_page(source, location)?;
+                        target_reader.records.verify_base_page(target, location)?;
+                    }
                 }
                 _ => return Ok(None),
             }

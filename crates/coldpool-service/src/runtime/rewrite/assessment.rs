@@ -102,10 +102,9 @@ fn survey_source(job: &Job, source: &mut RewriteSource, source_index: u32) -> As
     }
 
     let (is_dense, format) = (job.rewrite.profile == CompressionProfile::Dense, header.get_format());
-    let has_base = |id| job.bases.for_encoding.iter().any(|base| base.get_id() == id);
     let can_copy = format == job.get_format()
         && job.rewrite.encodings.contains_all(header.get_encodings())
-        && view.segment.base_ids.iter().copied().all(has_base);
+        && view.segment.base_ids.iter().all(|id| job.may_refer_to_base(*id));
     let method = match format {
         _ if !can_copy => Method::Encode,
         SegmentFormat::Blocks => Method::CopyTogether,

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use coldpool_segment::{
-    Base, CompressionProfile, DenseEncoder, Fingerprint, MAX_OPEN_SEGMENTS, MAX_SEGMENT_PAGES,
+    Base, BaseId, CompressionProfile, DenseEncoder, Fingerprint, MAX_OPEN_SEGMENTS, MAX_SEGMENT_PAGES,
     MIN_HISTORY_PAGES, PAGE_SIZE, Page, PlacementLimits, ReadError, SegmentFormat,
 };
 
@@ -224,9 +224,8 @@ impl PageCopy<'_> {
                 partition.run_step(buffer).map(|()| partition)
             };
             active = self.workers.map(active, active_count, run_step)?;
-            for (location, target) in active
-                .extract_if(.., |partition| partition.is_complete())
-                .flat_map(|partition| partition.targets)
+            for (location, target) in
+                active.extract_if(.., |partition| partition.is_complete()).flat_map(Partition::into_targets)
             {
                 let (source, page) = get_index(location);
                 sources[source].targets[page] = Some(target);
@@ -254,6 +253,10 @@ impl Job {
 
     fn get_format(&self) -> SegmentFormat {
         SegmentFormat::select(self.rewrite.encodings)
+    }
+
+    fn may_refer_to_base(&self, id: BaseId) -> bool {
+        self.bases.for_encoding.iter().any(|base| base.get_id() == id)
     }
 
     fn record_encodings(&self, source_index: u32, page_count: usize) {
