@@ -15,7 +15,7 @@ use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 
 /// A worker's page buffer, fast encoder, decoder and stack.
-const WORKER_BYTES: usize = 3 << 19;
+pub(crate) const WORKER_BYTES: usize = 3 << 19;
 /// The service's own memory, its smallest working reserve and one small client.
 pub const MIN_BUDGET_BYTES: usize = 24 << 20;
 /// Far above any host, and low enough that sums of byte counts cannot overflow.

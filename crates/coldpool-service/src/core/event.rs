@@ -366,6 +366,10 @@ pub struct Rewrite {
     pub max_output_bytes: usize,
     pub max_segment_bytes: usize,
     pub max_task_count: usize,
+    /// A page refers only to pages of its task, so each task gets at least this many.
+    pub task_page_count: usize,
+    /// Threads that join the workers while it runs.
+    pub extra_worker_count: usize,
     /// Private pages of different holders may share a dense block.
     pub may_mix_holders: bool,
 }

@@ -62,10 +62,16 @@ struct Queue {
     thread_count: usize,
     idle_count: usize,
     max_thread_count: usize,
+    /// See [`Workers::add_threads`].
+    extra_thread_count: usize,
     is_urgent: bool,
 }
 
 impl Queue {
+    fn get_thread_limit(&self) -> usize {
+        self.max_thread_count + self.extra_thread_count
+    }
+
     fn count_tasks(&self) -> usize {
         self.tasks.len() + self.background_tasks.len()
     }
@@ -77,6 +83,21 @@ pub struct Workers {
     thread_name: &'static str,
     queue: Arc<(Mutex<Queue>, Condvar)>,
     is_background: bool,
+}
+
+#[must_use]
+pub struct ExtraThreads<'a> {
+    workers: &'a Workers,
+    count: usize,
+}
+
+impl Drop for ExtraThreads<'_> {
+    fn drop(&mut self) {
+        if self.count > 0 {
+            self.workers.queue.0.lock().extra_thread_count -= self.count;
+            self.workers.queue.1.notify_all();
+        }
+    }
 }
 
 impl Workers {
@@ -95,6 +116,12 @@ impl Workers {
         self.queue.0.lock().max_thread_count = count;
     }
 
+    /// Allows `count` threads beyond the maximum, until the result is dropped.
+    pub fn add_threads(&self, count: usize) -> ExtraThreads<'_> {
+        self.queue.0.lock().extra_thread_count += count;
+        ExtraThreads { workers: self, count }
+    }
+
     /// While `is_urgent`, tasks other than background ones run at a higher priority than guests.
     pub fn set_urgent(&self, is_urgent: bool) {
         self.queue.0.lock().is_urgent = is_urgent;
@@ -107,7 +134,7 @@ impl Workers {
     /// The tasks that could start now, beside those that are queued.
     pub fn count_free_threads(&self) -> usize {
         let queue = self.queue.0.lock();
-        (queue.max_thread_count + queue.idle_count).saturating_sub(queue.thread_count + queue.tasks.len())
+        (queue.get_thread_limit() + queue.idle_count).saturating_sub(queue.thread_count + queue.tasks.len())
     }
 
     /// Runs `task` on a worker, with a buffer of [`BUFFER_PAGES`].
@@ -159,7 +186,7 @@ impl Workers {
     }
 
     fn spawn_thread(&self, queue: &mut Queue) {
-        if queue.count_tasks() > queue.idle_count && queue.thread_count < queue.max_thread_count {
+        if queue.count_tasks() > queue.idle_count && queue.thread_count < queue.get_thread_limit() {
             let shared_queue = self.queue.clone();
             let spawn =
                 |buffer| spawn_critical_thread(self.thread_name, move || run_worker(&shared_queue, buffer));
@@ -173,7 +200,7 @@ fn run_worker((queue, condition): &(Mutex<Queue>, Condvar), mut buffer: MappedAr
     unblock_memory_errors();
 
     let mut queue = queue.lock();
-    while queue.thread_count <= queue.max_thread_count {
+    while queue.thread_count <= queue.get_thread_limit() {
         let is_urgent = queue.is_urgent && !queue.tasks.is_empty();
         if let Some(task) = queue.tasks.pop_front().or_else(|| queue.background_tasks.pop_front()) {
             parking_lot::MutexGuard::unlocked(&mut queue, || {

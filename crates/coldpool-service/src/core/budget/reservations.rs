@@ -175,6 +175,13 @@ impl Budget {
             + claimed_bytes.min(free_bytes.saturating_sub(host.get_watermark_bytes())).max(free_bytes / 2)
     }
 
+    /// About what all rounds together can get, with the largest claim.
+    pub fn get_max_working_bytes(&self) -> usize {
+        let host = self.get_host_planner();
+        let free_bytes = host.balance.max(0).cast_unsigned() + host.borrowed_bytes;
+        self.get_reserve_bytes() + free_bytes.max(host.get_max_working_claim())
+    }
+
     pub fn get_free_reserve_bytes(&self) -> usize {
         let host = self.get_host_planner();
         let explained_bytes = host.unknown_bytes + self.host.get_total(Total::Unpooled);

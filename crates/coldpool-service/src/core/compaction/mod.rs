@@ -28,7 +28,9 @@ use self::credit::EncodingCredit;
 pub use self::duplicates::DuplicateSearch;
 use self::memory::get_fixed_bytes;
 use self::pace::SettlingPace;
-use self::plan::{Plan, estimate_round_bytes, get_available_round_bytes, get_max_segment_bytes, plan_round};
+use self::plan::{
+    FreeTasks, Plan, estimate_round_bytes, get_available_round_bytes, get_max_segment_bytes, plan_round,
+};
 use self::queue::ScopeQueue;
 use self::relocation::Relocation;
 use self::round::{Outcome, Round};
@@ -359,27 +361,43 @@ impl Compaction {
         self.counters.skipped_bytes += if outcome.is_unfinished() && is_held { served_bytes } else { 0 };
     }
 
-    /// Returns the workers that a new round in `lane` may use, or zero if none may start now.
-    fn count_free_tasks(&self, lane: Lane, context: &Context) -> usize {
-        let worker_count = context.config.get_worker_count();
+    /// The threads on which rounds of `lane` can run. Those of a request pay for more than the working reserve has.
+    fn get_thread_count(&self, lane: Lane, context: &Context) -> usize {
+        match lane == Lane::Settling && self.counters.requested_bytes > 0 {
+            true => context.config.encoder_thread_count.get(),
+            false => context.config.get_worker_count(),
+        }
+    }
+
+    /// Returns the workers that a new round in `lane` may use, or `None` if none may start now.
+    fn find_free_tasks(&self, lane: Lane, context: &Context) -> Option<FreeTasks> {
+        let (worker_count, thread_count) =
+            (context.config.get_worker_count(), self.get_thread_count(lane, context));
         let [collection_wait, settling_wait] = self.queues.each_ref().map(ScopeQueue::get_wait_start_time);
         let is_settling_starved = settling_wait.is_some_and(|time| time + MAX_SETTLING_WAIT <= context.now)
             && self.iterate_scopes(Lane::Settling).next().is_none();
-        let is_blocked = self.iterate_scopes(lane).count() >= 2 * (worker_count + 1)
+        let is_blocked = self.iterate_scopes(lane).count() >= 2 * (thread_count + 1)
             || self.rounds.values().any(Round::is_reserving_output);
         match lane {
-            _ if is_blocked => 0,
-            Lane::Collection if is_settling_starved && !self.rounds.is_empty() => 0,
-            Lane::Collection => worker_count,
-            Lane::Settling if collection_wait.is_some() && !is_settling_starved => 0,
+            _ if is_blocked => None,
+            Lane::Collection if is_settling_starved && !self.rounds.is_empty() => None,
+            Lane::Collection => Some(FreeTasks { count: worker_count, reserved_count: worker_count }),
+            Lane::Settling if collection_wait.is_some() && !is_settling_starved => None,
             Lane::Settling => {
-                let rounds = self.rounds.values().filter(|round| round.get_plan().lane == lane);
-                let task_count = rounds.map(Round::count_tasks).sum::<usize>()
+                let rounds = self
+                    .rounds
+                    .values()
+                    .filter(|round| round.get_plan().lane == lane && round.count_tasks() > 0);
+                let task_count = rounds.clone().map(Round::count_tasks).sum::<usize>()
                     + self.searches.values().filter(|search| search.is_using_worker()).count();
-                self.pace
-                    .get_task_limit(self.counters.requested_bytes > 0, context)
-                    .saturating_sub(task_count)
-                    .min(worker_count)
+                let task_limit = self.pace.get_task_limit(self.counters.requested_bytes > 0, context);
+                let count = task_limit.saturating_sub(task_count).min(thread_count);
+                let extra_count: usize = rounds.map(|round| round.get_plan().extra_worker_count).sum();
+                let reserved_count = match thread_count > worker_count {
+                    true => (worker_count + extra_count).saturating_sub(task_count),
+                    false => count,
+                };
+                (count > 0).then_some(FreeTasks { count, reserved_count })
             }
         }
     }
@@ -389,7 +407,7 @@ impl Compaction {
         if self.queues[lane as usize].is_empty() {
             return false;
         }
-        let task_count @ 1.. = self.count_free_tasks(lane, context) else { return false };
+        let Some(tasks) = self.find_free_tasks(lane, context) else { return false };
         let mut queue = std::mem::take(&mut self.queues[lane as usize]);
         let entry = queue.pop_scope(|domain| !self.is_at_round_limit(lane, domain, context));
         self.queues[lane as usize] = queue;
@@ -408,7 +426,7 @@ impl Compaction {
         if let Some(scope) = scope.filter(|scope| self.admit_scope(*scope, lane, context)) {
             let start_time = wait_start_time.unwrap_or(context.now);
             let criteria = self.build_criteria(scope, lane, start_time, &mut histories, context);
-            if !self.examine_scope(scope, criteria, task_count, &mut histories, context) {
+            if !self.examine_scope(scope, criteria, tasks, &mut histories, context) {
                 self.queues[lane as usize].wait_for_memory(key, start_time, context.now);
                 self.pace.record_memory_shortfall(context.now);
             }
@@ -426,7 +444,7 @@ impl Compaction {
             && self.counters.requested_bytes > 0
             && count_rounds(Lane::Collection) + count_rounds(Lane::Settling) > 0;
         // Half of the rounds are kept for other scopes.
-        let max_round_count = match context.config.get_worker_count() + 1 {
+        let max_round_count = match self.get_thread_count(lane, context) + 1 {
             count if lane == Lane::Settling && scope.is_private() => count,
             count => count.min(MAX_ROUNDS_PER_SCOPE),
         };
@@ -445,7 +463,7 @@ impl Compaction {
     /// Half of a lane's rounds are kept for other domains, because isolated clients that answer slowly can each hold one.
     fn is_at_round_limit(&self, lane: Lane, domain: DomainId, context: &Context) -> bool {
         self.iterate_scopes(lane).filter(|scope| scope.domain == domain).count()
-            > context.config.get_worker_count()
+            > self.get_thread_count(lane, context)
             && context.budget.get_domain_client_count(domain) < context.registry.get_clients().len()
     }
 
@@ -474,7 +492,7 @@ impl Compaction {
             drop_rates: self.pace.measure_drop_rates(scope.key, time_scale, context.now),
             is_short_of_memory: self.pace.check_shortage(scope.domain, time_scale, context),
             is_settling_idle: self.queues[Lane::Settling as usize].is_empty()
-                && self.count_free_tasks(Lane::Settling, context) > 0,
+                && self.find_free_tasks(Lane::Settling, context).is_some(),
             is_first_in_lane: self.iterate_plans(lane).next().is_none(),
             is_alone: self.rounds.is_empty()
                 && self.searches.is_empty()
@@ -484,12 +502,12 @@ impl Compaction {
         }
     }
 
-    /// Starts a round with up to `task_count` workers if `scope` needs one. Returns false if it must wait for memory.
+    /// Starts a round with up to `tasks` if `scope` needs one. Returns false if it must wait for memory.
     fn examine_scope(
         &mut self,
         scope: Scope,
         criteria: Criteria,
-        task_count: usize,
+        tasks: FreeTasks,
         histories: &mut Histories,
         context: &mut Context,
     ) -> bool {
@@ -517,13 +535,12 @@ impl Compaction {
         let Some(&first) = selection.sources.first() else { return true };
         let is_at_excess_limit = context.budget.is_at_excess_limit(scope.domain);
         if lane == Lane::Settling && !is_at_excess_limit {
-            let needed_bytes = estimate_round_bytes(&selection.sources, task_count, context);
+            let needed_bytes = estimate_round_bytes(&selection.sources, tasks, context);
             if self.pace.claim_memory(needed_bytes, get_available_round_bytes(criteria, context), context) {
                 return false;
             }
         }
-        let plan =
-            plan_round(scope, selection, criteria, task_count, context).filter(|_| !is_at_excess_limit);
+        let plan = plan_round(scope, selection, criteria, tasks, context).filter(|_| !is_at_excess_limit);
         if let Some(plan) = plan {
             for source in &plan.candidates {
                 histories.entry(source.key).or_default().is_claimed = true;

@@ -137,7 +137,7 @@ impl SettlingPace {
         let worker_count = context.config.get_worker_count();
         match is_requested {
             // Some rounds are waiting for their holders' bitmaps.
-            true => worker_count + worker_count.div_ceil(8),
+            true => (9 * context.config.encoder_thread_count.get()).div_ceil(8),
             false if context.budget.is_short_of_memory() => worker_count.div_ceil(2),
             false => worker_count.div_ceil(4),
         }

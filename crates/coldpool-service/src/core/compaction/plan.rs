@@ -6,11 +6,22 @@ use coldpool_segment::{CompressionProfile, MAX_SEGMENT_PAGES, get_max_segment_si
 use super::memory::{get_fixed_bytes, get_history_bytes, get_source_bytes};
 use super::score::Tolerance;
 use super::selection::{Candidate, Criteria, Lane, Reason, Selection};
+use crate::config::WORKER_BYTES;
 use crate::core::Context;
 use crate::core::registry::{Scope, ScopeKey};
 
 /// Segments that exceed the usual size are no larger than it takes for this many to hold all of their owner's pages.
 const LARGE_SEGMENT_COUNT: usize = 32;
+/// A page refers only to pages of its task. With this many instead of a full segment's, it takes about 1% more.
+const MIN_TASK_PAGES: usize = MAX_SEGMENT_PAGES / 16 * 3;
+
+/// The workers that a new round may have.
+#[derive(Clone, Copy)]
+pub struct FreeTasks {
+    pub count: usize,
+    /// Those of them that the working reserve pays for. A round with more brings its own.
+    pub reserved_count: usize,
+}
 
 /// What a round may use.
 pub struct Plan {
@@ -21,6 +32,10 @@ pub struct Plan {
     pub tolerance: Tolerance,
     pub memory_bytes: usize,
     pub task_count: usize,
+    /// The fewest pages for which another task is worth it.
+    pub task_page_count: usize,
+    /// Threads that it adds to the workers, and pays for.
+    pub extra_worker_count: usize,
     pub max_segment_bytes: usize,
     /// See [`crate::core::Rewrite::max_reencoded_count`].
     pub max_reencoded_count: usize,
@@ -70,9 +85,22 @@ fn count_pages(candidates: &[Candidate]) -> usize {
     candidates.iter().map(|candidate| candidate.page_count).sum()
 }
 
-/// A page refers only to pages of its task, so a rewrite gives each at least the pages of a full segment.
-fn count_tasks(candidates: &[Candidate], max_task_count: usize) -> usize {
-    (count_pages(candidates) / MAX_SEGMENT_PAGES).clamp(1, max_task_count)
+/// A task gets the pages of a full segment, unless a request then has the memory for fewer tasks than there are cores.
+fn get_task_page_count(candidates: &[Candidate], context: &Context) -> usize {
+    if candidates.first().is_none_or(|candidate| candidate.reason != Reason::Request) {
+        return MAX_SEGMENT_PAGES;
+    }
+    let page_bytes = sum_round_bytes(candidates, 1, context) / count_pages(candidates).max(1);
+    let core_bytes = context.budget.get_max_working_bytes() / context.config.encoder_thread_count;
+    // With the memory for all segments at once, it is not memory that leaves cores idle.
+    match context.budget.get_max_working_bytes() >= 3 * context.budget.get_segment_bytes() {
+        true => MAX_SEGMENT_PAGES,
+        false => (core_bytes / page_bytes.max(1)).clamp(MIN_TASK_PAGES, MAX_SEGMENT_PAGES),
+    }
+}
+
+fn count_tasks(candidates: &[Candidate], max_task_count: usize, context: &Context) -> usize {
+    (count_pages(candidates) / get_task_page_count(candidates, context)).clamp(1, max_task_count)
 }
 
 /// The memory for the outputs of `candidates`, which have `source_bytes`, and for the best use of the encoders.
@@ -87,10 +115,18 @@ fn get_output_bytes(candidates: &[Candidate], source_bytes: usize, task_count: u
 }
 
 /// The memory with which one round takes all of `candidates`.
-pub fn estimate_round_bytes(candidates: &[Candidate], max_task_count: usize, context: &Context) -> usize {
+pub fn estimate_round_bytes(candidates: &[Candidate], tasks: FreeTasks, context: &Context) -> usize {
+    let task_count = count_tasks(candidates, tasks.count, context);
+    sum_round_bytes(candidates, task_count, context) + count_extra_workers(task_count, tasks) * WORKER_BYTES
+}
+
+fn count_extra_workers(task_count: usize, tasks: FreeTasks) -> usize {
+    task_count.saturating_sub(tasks.reserved_count)
+}
+
+fn sum_round_bytes(candidates: &[Candidate], task_count: usize, context: &Context) -> usize {
     let get_bytes =
         |candidate: &Candidate| Some(get_source_bytes(context.store.get_segment(candidate.key)?, candidate));
-    let task_count = count_tasks(candidates, max_task_count);
     candidates.first().map_or(0, |first| get_fixed_bytes(first.profile, task_count))
         + candidates.iter().filter_map(get_bytes).sum::<usize>()
         + get_output_bytes(
@@ -106,7 +142,7 @@ pub fn plan_round(
     scope: Scope,
     selection: Selection,
     criteria: Criteria,
-    max_task_count: usize,
+    tasks: FreeTasks,
     context: &Context,
 ) -> Option<Plan> {
     let Criteria { lane, max_segment_bytes, is_first_in_lane, is_alone, is_short_of_memory, .. } = criteria;
@@ -116,11 +152,13 @@ pub fn plan_round(
     let available_bytes = get_available_round_bytes(criteria, context);
     let task_bytes = get_fixed_bytes(profile, 1) - get_fixed_bytes(profile, 0);
     let affordable_count = (available_bytes / 8).checked_div(task_bytes).unwrap_or(usize::MAX);
-    let task_count = count_tasks(&candidates, affordable_count.clamp(1, max_task_count));
+    let task_count = count_tasks(&candidates, affordable_count.clamp(1, tasks.count), context);
+    let (task_page_count, extra_worker_count) =
+        (get_task_page_count(&candidates, context), count_extra_workers(task_count, tasks));
     let max_source_count =
         if scope.is_private() { context.budget.get_spare_descriptor_count() / 2 } else { usize::MAX };
     let (mut planning_bytes, mut copied_bytes, mut source_bytes) =
-        (get_fixed_bytes(profile, task_count), 0, 0);
+        (get_fixed_bytes(profile, task_count) + extra_worker_count * WORKER_BYTES, 0, 0);
     let is_within_limit = |candidate: &&Candidate| {
         let segment = context.store.get_segment(candidate.key).expect("the segment was just selected");
         let bytes = get_source_bytes(segment, candidate);
@@ -171,6 +209,8 @@ pub fn plan_round(
         tolerance,
         memory_bytes: needed_bytes.min(available_bytes),
         task_count,
+        task_page_count,
+        extra_worker_count,
         max_segment_bytes,
         max_reencoded_count,
     };

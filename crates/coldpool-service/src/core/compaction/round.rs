@@ -9,6 +9,7 @@ use super::memory::{get_fixed_bytes, get_source_bytes};
 use super::plan::Plan;
 use super::relocation::{RESPONSE_TIMEOUT, Relocation};
 use super::selection::{Lane, compute_bonus};
+use crate::config::WORKER_BYTES;
 use crate::core::budget::{Charge, Growth, OutputReservation, Resource};
 use crate::core::registry::ScopeKey;
 use crate::core::store::{MAX_SEGMENTS_FOR_SHARING, Origin};
@@ -275,8 +276,11 @@ impl Round {
 
     fn begin_rewrite(&mut self, context: &mut Context) {
         let (profile, mut sources) = (self.plan.get_profile(), Vec::new());
-        let (mut planning_bytes, mut copy_bytes, mut page_count) =
-            (get_fixed_bytes(profile, self.plan.task_count), 0, 0);
+        let (mut planning_bytes, mut copy_bytes, mut page_count) = (
+            get_fixed_bytes(profile, self.plan.task_count) + self.plan.extra_worker_count * WORKER_BYTES,
+            0,
+            0,
+        );
         for (mut source, candidate) in
             std::mem::take(&mut self.sources).into_iter().zip(self.plan.candidates.clone())
         {
@@ -382,6 +386,8 @@ impl Round {
             max_output_bytes,
             max_segment_bytes: self.plan.max_segment_bytes,
             max_task_count: self.plan.task_count,
+            task_page_count: self.plan.task_page_count,
+            extra_worker_count: self.plan.extra_worker_count,
             may_mix_holders,
         })));
         self.phase = Phase::Rewriting;

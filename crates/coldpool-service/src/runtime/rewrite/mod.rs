@@ -11,8 +11,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use coldpool_segment::{
-    Base, BaseId, CompressionProfile, DenseEncoder, Fingerprint, MAX_OPEN_SEGMENTS, MAX_SEGMENT_PAGES,
-    MIN_HISTORY_PAGES, PAGE_SIZE, Page, PlacementLimits, ReadError, SegmentFormat,
+    Base, BaseId, CompressionProfile, DenseEncoder, Fingerprint, MAX_OPEN_SEGMENTS, MIN_HISTORY_PAGES,
+    PAGE_SIZE, Page, PlacementLimits, ReadError, SegmentFormat,
 };
 
 use self::assessment::{Assessment, assess_sources};
@@ -23,8 +23,6 @@ use super::segment_file::{SegmentFile, SegmentView};
 use super::workers::Workers;
 use crate::core::{Rewrite, RewriteError, RewriteSource};
 
-/// A page refers only to pages of its partition, so a round is divided only into ones of at least 512 MiB.
-const MIN_PARTITION_PAGES: usize = MAX_SEGMENT_PAGES;
 /// The buffer and the tables of an open segment.
 const OPEN_SEGMENT_BYTES: usize = 192 << 10;
 /// Memory in which a round makes progress even if it frees no source.
@@ -56,7 +54,8 @@ pub fn run_rewrite(
     workers: &Workers,
     is_cancelled: Arc<AtomicBool>,
 ) -> (Vec<RewriteSource>, Result<Vec<SegmentFile>, RewriteError>) {
-    let sources = std::mem::take(&mut rewrite.sources);
+    let (sources, _extra_threads) =
+        (std::mem::take(&mut rewrite.sources), workers.add_threads(rewrite.extra_worker_count));
     let encoded_counts = sources.iter().map(|_| AtomicUsize::new(0)).collect();
     let job = Arc::new(Job {
         rewrite,
@@ -203,7 +202,7 @@ impl PageCopy<'_> {
     ) -> io::Result<Arc<Plan>> {
         let Rewrite { profile, max_task_count, may_deduplicate, .. } = self.job.rewrite;
         let may_mix_holders = self.job.rewrite.may_mix_holders && profile == CompressionProfile::Dense;
-        let task_count = (pages.len() / MIN_PARTITION_PAGES).clamp(1, max_task_count);
+        let task_count = (pages.len() / self.job.rewrite.task_page_count).clamp(1, max_task_count);
         let methods: Vec<Method> = self.assessments.iter().map(|assessment| assessment.method).collect();
         let arrange = move |pages, _: &mut [Page]| {
             let Layout { pages, duplicates } = Layout::new(pages, &methods, may_deduplicate);
