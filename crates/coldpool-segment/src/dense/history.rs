@@ -154,7 +154,7 @@ impl History {
             }
         }
         // Testing a candidate costs several cache misses.
-        let min_votes = 1 + (ranking[0] >> 16) / 8;
+        let min_votes = 1 + (ranking[0] >> 16) / 32;
         let mut positions: ArrayVec<usize, { MAX_CANDIDATES + 1 }> = ranking
             .iter()
             .take_while(|entry| **entry >> 16 >= min_votes)

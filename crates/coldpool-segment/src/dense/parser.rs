@@ -3,7 +3,9 @@
 use multiversion::multiversion;
 
 use super::bytes::{compare_bytes, find_nonzero_elements, get_array};
-use super::symbols::{MIN_MATCH_LENGTH, PAGE_START, RecentOffsets, Sequence, Window};
+use super::symbols::{
+    MAX_SEQUENCES, MIN_MATCH_LENGTH, NEW_OFFSET_KIND, PAGE_START, RecentOffsets, Sequence, Window,
+};
 use crate::PAGE_SIZE;
 
 const HASH_BITS: u32 = 14;
@@ -12,17 +14,19 @@ const RUN_HASH: u16 = 0;
 /// Only one in this many indexes of a reference is a candidate. A match is then extended backwards.
 const REFERENCE_STEP: usize = 4;
 /// Candidates from a chain, for an index and for the one after a match.
-const SEARCH_DEPTH: usize = 3;
+const SEARCH_DEPTH: usize = 4;
 const LAZY_DEPTH: usize = 2;
 /// A match of this length is taken without trying the next index.
 const GOOD_LENGTH: i64 = 24;
 /// Estimates in quarter bits. A new offset also costs its logarithm.
 const LITERAL_COST: i64 = 20;
 const RECENT_OFFSET_COSTS: [i64; 3] = [34, 44, 44];
-const NEW_OFFSET_COST: i64 = 38;
+const NEW_OFFSET_COST: i64 = 42;
 const ALIGNED_OFFSET_SAVING: i64 = 6;
 /// After a failed search, the parser skips one byte for every 16 literals of the run.
 const SKIP_SHIFT: usize = 4;
+/// A match with a new offset gives way to a later one that covers all but this many of its bytes.
+const MAX_UNCOVERED_BYTES: usize = 2;
 const LAZY_COST: i64 = 4;
 const PAGE_END: usize = PAGE_START + PAGE_SIZE;
 
@@ -33,6 +37,8 @@ pub struct Parser {
     chains: [u16; 1 << 16],
     /// Those of one page, by their index modulo 4.
     hashes: [[u16; PAGE_SIZE / 4]; 4],
+    /// The recent offsets before each sequence.
+    earlier_offsets: [[u16; 3]; MAX_SEQUENCES],
 }
 
 /// `saving << 32 | length << 16 | offset`, where the saving is in quarter bits. The best match is the largest.
@@ -40,7 +46,7 @@ type Match = i64;
 
 impl Parser {
     pub fn new() -> Box<Self> {
-        Box::new(Self { heads: [0; _], chains: [0; _], hashes: [[0; _]; _] })
+        Box::new(Self { heads: [0; _], chains: [0; _], hashes: [[0; _]; _], earlier_offsets: [[0; _]; _] })
     }
 
     /// Replaces `sequences` by those of the page of `window`.
@@ -140,7 +146,12 @@ fn insert_page<const STEP: usize>(parser: &mut Parser, window: &Window, start: u
     "x86_64+avx512bw+avx512dq+avx512vl+bmi1+bmi2+lzcnt+popcnt",
     "x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"
 ))]
-fn find_sequences(parser: &Parser, window: &Window, reference_count: usize, sequences: &mut Vec<Sequence>) {
+fn find_sequences(
+    parser: &mut Parser,
+    window: &Window,
+    reference_count: usize,
+    sequences: &mut Vec<Sequence>,
+) {
     let mut recent_offsets = RecentOffsets::new(reference_count);
     let (mut run_start, mut index) = (PAGE_START, PAGE_START);
     while index <= PAGE_END - MIN_MATCH_LENGTH {
@@ -167,12 +178,22 @@ fn find_sequences(parser: &Parser, window: &Window, reference_count: usize, sequ
             (best, index) = (next, index + 1);
         }
         let (end, offset) = (index + (best >> 16 & 0xffff) as usize, (best & 0xffff) as usize);
-        while index > run_start
-            && index - offset > PAGE_START - reference_count * PAGE_SIZE
-            && window.get_bytes::<1>(index - 1) == window.get_bytes(index - 1 - offset)
+        let window_start = PAGE_START - reference_count * PAGE_SIZE;
+        let start = find_match_start(window, index, offset, PAGE_START.max(window_start + offset));
+        // The chains lack most positions of a long match, so it is often found after shorter ones that it covers.
+        while start < run_start
+            && let Some(last) = sequences.last()
+            && let last_start = run_start - usize::from(last.match_length)
+            && start
+                <= last_start
+                    + if usize::from(last.kind) == NEW_OFFSET_KIND { MAX_UNCOVERED_BYTES } else { 0 }
         {
-            index -= 1;
+            run_start = last_start - usize::from(last.run_length);
+            sequences.pop();
+            recent_offsets = RecentOffsets(parser.earlier_offsets[sequences.len()].map(usize::from));
         }
+        index = start.max(run_start);
+        parser.earlier_offsets[sequences.len()] = recent_offsets.0.map(|offset| offset as u16);
         let kind = recent_offsets.find_kind(offset);
         sequences.push(Sequence {
             run_length: (index - run_start) as u16,
@@ -196,6 +217,19 @@ fn make_match<const IS_EXACT: bool>(window: &Window, index: usize, offset: usize
         compare_bytes(window.get_bytes(index), window.get_bytes(index - offset)).trailing_ones().into()
     };
     (length * LITERAL_COST - cost) << 32 | length << 16 | offset as i64
+}
+
+/// Extends the match at `index` backwards, as far as `min_index`.
+#[inline(always)]
+fn find_match_start(window: &Window, index: usize, offset: usize, min_index: usize) -> usize {
+    let mut start = index;
+    loop {
+        let equal = compare_bytes(window.get_bytes(start - 32), window.get_bytes(start - 32 - offset));
+        start -= equal.leading_ones() as usize;
+        if equal != u32::MAX || start <= min_index {
+            return start.max(min_index).min(index);
+        }
+    }
 }
 
 #[inline(always)]

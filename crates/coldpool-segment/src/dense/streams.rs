@@ -11,7 +11,7 @@ use crate::PAGE_SIZE;
 
 /// A model is selected by this many of its symbols.
 const LITERAL_SAMPLES: usize = 128;
-const SEQUENCE_SAMPLES: usize = 64;
+const SEQUENCE_SAMPLES: usize = 128;
 /// The symbols of a page.
 pub struct Streams {
     /// Two zeros, then the literals. The second array has their differences from the bytes at the latest offset.
