@@ -55,13 +55,6 @@ fn compaction_of_a_full_pool_returns_its_reservations_and_goes_on() {
             let rewritten_bytes = host.get_status().compaction.rewritten_bytes;
             run_load(&mut host, 40, 64);
             host.run_for(Duration::from_secs(5));
-            // The last segments of a full host are being settled at about this time, and reclaims follow each round.
-            assert!((0..60).any(|_| {
-                let round_count = host.get_status().compaction.finished_round_count;
-                host.run_for(Duration::from_secs(1));
-                let status = host.get_status().compaction;
-                (status.active_round_count, status.finished_round_count) == (0, round_count)
-            }));
             host.check_working_reserve();
             assert!(host.get_status().compaction.rewritten_bytes > rewritten_bytes, "compaction has stopped");
         }

@@ -81,30 +81,21 @@ fn retired_base_expands_no_domain_beyond_its_quota() -> Result<()> {
 fn publication_stops_before_segments_and_minimums_fill_the_budget() -> Result<()> {
     let mut host = ConfiguredHost::start(HostConfig::new(96))?;
     let mut vm = host.attach_vm(DOMAIN, 1, 384)?;
-    let count_refusals = |status: HostStatus| status.usage.refusals.get(&RefusalReason::Budget).copied();
-    let (mut starts, mut refusal_count, mut retry_count) = (vm.get_all_pages().step_by(256), None, 0);
-    loop {
+    let is_refused = |status: HostStatus| status.usage.refusals.contains_key(&RefusalReason::Budget);
+    let mut starts = vm.get_all_pages().step_by(256);
+    while !is_refused(host.service.get_status()?) {
         let pages = starts.next().map(|start| start..start + 256).expect("no publication was refused");
         vm.execute::<()>(&Command::Rewrite { pages: pages.clone(), class: PageClass::Private })?;
         vm.execute::<usize>(&Command::Evict { pages, timeout: Duration::from_millis(500) })?;
-        if count_refusals(host.service.get_status()?) == refusal_count {
-            continue;
-        }
-        // A full host settles its segments, and a refusal during those rounds is not final.
-        let status = host.service.compact(TIMEOUT)?;
-        if status.usage.object_bytes > 48 * MIB || retry_count == 3 {
-            break;
-        }
-        (refusal_count, retry_count) = (count_refusals(status), retry_count + 1);
     }
     let status =
         host.service.wait_for_status(TIMEOUT, |status| status.committed_bytes <= status.budget_bytes)?;
     assert!(status.usage.object_bytes > 48 * MIB, "{status:?}");
 
-    // Compaction still frees garbage, and publication resumes. The remaining pages lose references, and grow a little.
+    // Compaction still frees garbage, and publication resumes.
     let end = starts.next().expect("the VM has untouched pages");
     for start in (0..end).step_by(32) {
-        vm.execute::<()>(&Command::Discard { pages: start..start + 14 })?;
+        vm.execute::<()>(&Command::Discard { pages: start..start + 12 })?;
     }
     host.service
         .wait_for_status(TIMEOUT, |later| later.usage.object_bytes < status.usage.object_bytes / 4 * 3)?;

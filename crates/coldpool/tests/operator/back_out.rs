@@ -57,7 +57,7 @@ fn back_out_fails_while_a_vm_has_not_reconnected() -> Result<()> {
 
 /// Returns a service in the mode `off`, and the VMs `large`, `full` and `small`, which do not fit its budget.
 fn start_overcommitted_host() -> Result<(ServiceProcess, TempDir, Vec<VmHandle>)> {
-    let (mut service, spill_directory) =
+    let (service, spill_directory) =
         start_packaged_service(&[("\"75%\"", "\"112M\""), ("\"10%\"", "\"1M\"")])?;
     let mut vms = Vec::new();
     for (name, size_mib, used_mib) in [("large", 64, 2), ("full", 48, 48), ("small", 8, 2)] {
@@ -68,8 +68,6 @@ fn start_overcommitted_host() -> Result<(ServiceProcess, TempDir, Vec<VmHandle>)
         evict_vm(&service, &vm);
         vms.push(vm);
     }
-    // The budget is sized for dense records.
-    service.compact(TIMEOUT)?;
     run_against(&service, &["mode", "off"]).assert_success();
     Ok((service, spill_directory, vms))
 }

@@ -6,9 +6,8 @@ use std::process::Command;
 
 use anyhow::Result;
 use coldpool_sim::PAGE_SIZE;
-use coldpool_testbed::{Launcher, ServiceProcess, ServiceSpec};
 
-use crate::support::{MIB, Outcome, PROGRAM, evict_vm, run_command, start_vm_from_file};
+use crate::support::{MIB, Outcome, PROGRAM, evict_vm, run_command, start_service, start_vm_from_file};
 
 pub fn run_estimate(paths: &[PathBuf], arguments: &[&str]) -> Outcome {
     run_command(Command::new(PROGRAM).arg("estimate").args(arguments).args(paths))
@@ -70,11 +69,9 @@ fn the_estimate_matches_what_the_service_stores() -> Result<()> {
     let parts = [&program[PAGE_SIZE..][..12 * MIB], &program[PAGE_SIZE + 4 * MIB..]];
     let paths =
         [write_dump(directory.path(), "a", &parts[..1])?, write_dump(directory.path(), "b", &parts[1..])?];
-    // With segments of a few MiB, the few that there are make the result vary by percents with the program's content.
-    let mut service = ServiceProcess::start(&Launcher::new(PROGRAM), ServiceSpec::new(4096 * MIB, &["a"]))?;
-    let budget = format!("--budget={}B", service.get_status()?.budget_bytes);
-    let report = run_estimate(&paths, &["--json", &budget]).parse_json();
+    let report = run_estimate(&paths, &["--json"]).parse_json();
 
+    let mut service = start_service(&[])?;
     let mut vms = Vec::new();
     for path in paths {
         let vm = start_vm_from_file(&service, path, 12 * MIB)?;
