@@ -9,8 +9,11 @@ use crate::{
 
 /// The header, the list of bases and the rounding to whole pages.
 const FIXED_SEGMENT_BYTES: usize = HEADER_SIZE + MAX_BASES * 12 + PAGE_SIZE;
-/// This many consecutive pages go to the same segment, unless their references are in another.
-const STRIPE_PAGES: usize = 2048;
+/// Up to this many consecutive pages go to the same segment, unless their references are in another.
+const MAX_STRIPE_PAGES: usize = 2048;
+/// A stripe has at most one page for this many bytes of a segment. One that fills a segment would close it before later
+/// pages can follow their references there.
+const SEGMENT_BYTES_PER_STRIPE_PAGE: usize = 16 << 10;
 pub const MAX_OPEN_SEGMENTS: usize = 32;
 
 #[derive(Clone, Copy)]
@@ -107,7 +110,8 @@ impl<T: Default> Placement<T> {
     pub fn advance_stripe(&mut self, remaining_count: usize) -> u16 {
         if self.stripe_pages == 0 {
             self.select_segment(remaining_count);
-            self.stripe_pages = STRIPE_PAGES;
+            self.stripe_pages =
+                (self.limits.max_segment_bytes / SEGMENT_BYTES_PER_STRIPE_PAGE).clamp(1, MAX_STRIPE_PAGES);
         }
         self.stripe_pages -= 1;
         self.get_current().number

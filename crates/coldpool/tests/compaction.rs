@@ -121,7 +121,7 @@ fn check_full_budget(budget_percent: usize) -> FullBudgetReport {
     let fresh_mib =
         unconstrained_report.fresh_mib * report.live_guest_mib / unconstrained_report.live_guest_mib;
     assert!(
-        report.live_guest_mib > 2.0 * unconstrained_report.live_guest_mib,
+        report.live_guest_mib + report.spilled_record_mib > 2.0 * unconstrained_report.live_guest_mib,
         "the budget did not bind: {report:?}"
     );
     assert!(report.compacted_mib <= MAX_SIZE_RATIO * fresh_mib, "{report:?}, {unconstrained_report:?}");

@@ -188,6 +188,19 @@ struct ReferenceCounts {
     dropped: AtomicUsize,
     /// How often a page has returned from the segment.
     refaults: AtomicUsize,
+    /// Those of pages in RAM that a report has already counted as dropped.
+    reported_kept: AtomicUsize,
+}
+
+impl ReferenceCounts {
+    /// With `includes_kept`, a page counts as soon as it is in RAM, and not again when it gives up its reference.
+    fn take_dropped_count(&self, includes_kept: bool) -> usize {
+        let (reported_count, dropped_count) = (self.reported_kept.load(SeqCst), self.dropped.swap(0, SeqCst));
+        let kept_count = self.total.load(SeqCst).saturating_sub(self.evicted.load(SeqCst));
+        let kept_count = if includes_kept { kept_count } else { kept_count.min(reported_count) };
+        self.reported_kept.store(kept_count, SeqCst);
+        (dropped_count + kept_count).saturating_sub(reported_count)
+    }
 }
 
 /// Only the control thread inserts and removes segments, and gives one its first reference. So a slot keeps its meaning
@@ -231,7 +244,9 @@ impl SegmentTable {
         let (id, size) = (segment.get_id(), segment.get_file().get_size());
         slots.entries[index] = Some(Entry { segment: Arc::new(segment), id, size, is_suspect: false });
         let references = self.get_references(SegmentSlot(slot));
-        [&references.dropped, &references.refaults].into_iter().for_each(|count| count.store(0, SeqCst));
+        [&references.dropped, &references.refaults, &references.reported_kept]
+            .into_iter()
+            .for_each(|count| count.store(0, SeqCst));
         self.report_sizes(&slots);
     }
 
@@ -340,9 +355,10 @@ impl SegmentTable {
         ids
     }
 
-    pub fn take_dropped_counts(&self) -> Vec<(SegmentId, usize)> {
+    /// A liveness query makes kept pages give up their references. With `includes_kept`, they can cause one.
+    pub fn take_dropped_counts(&self, includes_kept: bool) -> Vec<(SegmentId, usize)> {
         let take_count = |(slot, entry): (SegmentSlot, &Entry)| {
-            (entry.id, self.get_references(slot).dropped.swap(0, SeqCst))
+            (entry.id, self.get_references(slot).take_dropped_count(includes_kept))
         };
         self.slots.lock().iterate_entries().map(take_count).filter(|(_, count)| *count > 0).collect()
     }
@@ -357,5 +373,25 @@ impl SegmentTable {
         let index = usize::from(slot.0);
         let create_group = || (0..SLOTS_PER_GROUP).map(|_| ReferenceCounts::default()).collect();
         &self.references[index / SLOTS_PER_GROUP].get_or_init(create_group)[index % SLOTS_PER_GROUP]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn kept_pages_count_as_dropped_once_and_only_on_request() {
+        let counts = ReferenceCounts { total: 100.into(), evicted: 60.into(), ..ReferenceCounts::default() };
+        assert_eq!(
+            [false, true, true].map(|includes_kept| counts.take_dropped_count(includes_kept)),
+            [0, 40, 0]
+        );
+
+        // The 40 kept pages and 5 evicted ones give up their references.
+        counts.total.store(55, SeqCst);
+        counts.evicted.store(55, SeqCst);
+        counts.dropped.store(45, SeqCst);
+        assert_eq!([false, true].map(|includes_kept| counts.take_dropped_count(includes_kept)), [5, 0]);
     }
 }

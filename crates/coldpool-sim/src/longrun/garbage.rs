@@ -212,6 +212,8 @@ pub struct FullBudgetReport {
     /// Of the service and the VM processes, sampled during the refaults and the compaction.
     pub peak_mib: f64,
     pub spilled_mib: f64,
+    /// The part of it that is compressed.
+    pub spilled_record_mib: f64,
     pub initial_mib: f64,
     pub compacted_mib: f64,
     pub live_guest_mib: f64,
@@ -238,10 +240,12 @@ pub fn measure_full_budget(
         || Ok(measure_memory(&pids)?.get_total_bytes()),
         || refault_most_pages(&mut host).and_then(|()| host.wait_for_compaction()),
     )?;
+    let usage = host.service.get_status()?.usage;
     let report = FullBudgetReport {
         budget_mib: budget_bytes as f64 / MIB,
         peak_mib: peak_bytes as f64 / MIB,
-        spilled_mib: host.service.get_status()?.usage.statistics.spilled_bytes as f64 / MIB,
+        spilled_mib: usage.statistics.spilled_bytes as f64 / MIB,
+        spilled_record_mib: usage.spilled_record_bytes as f64 / MIB,
         initial_mib,
         compacted_mib: host.measure_segment_mib()?,
         live_guest_mib: get_live_guest_mib(&host)?,

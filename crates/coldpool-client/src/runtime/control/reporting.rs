@@ -154,7 +154,8 @@ impl ControlThread {
             needs,
             returned_bytes,
             answers_reclaim,
-            dropped_references: segments.take_dropped_counts(),
+            // Every fault of a KVM guest keeps its copy, and a VM under pressure needs that memory.
+            dropped_references: segments.take_dropped_counts(needs.is_under_pressure),
             unpooled_bytes: self.reporter.unpooled_bytes + borrowed_bytes,
             unpooled_reason,
             finished_command_count: connection.finished_command_count,
