@@ -36,6 +36,11 @@ The packer takes the middle: it encodes anew the LZ4 records of over half a slot
 A disk fault also restores up to 15 predicted pages of nearby slots. A sequential read rose from 13 MiB/s to 130 in the fast tier and 65 in the dense one, with a fault on 7% of the pages instead of all.
 A disk worker now needs a decoder, so it is charged 320 KiB instead of 64, and a VM of up to 64 MiB has four instead of 16.
 
+## Result
+
+Eight VMs of 1,000 MiB share a budget of 4 GiB, and 35% of each is hot. Beside compressible cold pages, the hot sets make 863,000 accesses/s with 0.07% faults, against 889,000 beside incompressible ones.
+That is one run on eight busy cores, with the new reclaim order. Release 0.3.0 made 44,000 against 2,390,000 on a quiet machine.
+
 ## The service
 
 An isolated client reports a minimum without its segments. Three things were wrong at first. The model of the budget showed two, and the test of a rollback the last:
