@@ -49,7 +49,8 @@ An isolated client reports a minimum without its segments. Three things were wro
 - The service took the room of the segments and the resident floor for unused, asked for it as such, and never escalated. It now counts that room as in use.
 - The service of 0.3.0 does the same and cannot be changed, so it is told the old minimum. The client still spills records for its own faults.
 
-A shared segment is outside every allowance. A sharing client spills cold records beside its other reclaim, and `ReclaimSharedRecords` asks one beyond its share for as much as it holds alone.
+A shared segment is outside every allowance. A sharing client under pressure spills cold records beside its other reclaim, and `ReclaimSharedRecords` asks one beyond its share for as much as it holds alone.
+At first any reclaim of its allowance did that too, which gained that reclaim nothing, and made a test of a hung disk hang in 9 of 24 runs.
 The client does not know which segments those are, so it may empty one that another VM keeps.
 
 A reload now accepts a limit below an isolated VM's segments, as it does below its resident pages. A wrong digit therefore moves the pool to the disk, until the limit is raised again.

@@ -37,7 +37,7 @@ impl Core {
         let is_due = match self.records.phase {
             Phase::Idle => {
                 (self.account.get_footprint().owned_segment_bytes > Some(0)
-                    || is_connected && self.account.has_shared_segments())
+                    || is_connected && self.account.has_shared_segments() && self.has_use_for_grant())
                     && self.records.retry_time.is_none_or(|time| time <= self.get_time())
                     && (self.records.requested_bytes > Some(0)
                         || self.get_record_demand(is_connected).is_some())
@@ -46,6 +46,11 @@ impl Core {
             Phase::Closing { .. } => false,
         };
         is_due && self.can_write_records()
+    }
+
+    /// Closing a shared segment does nothing for a reclaim of the allowance, so the guest or the service must need it.
+    fn has_use_for_grant(&self) -> bool {
+        self.is_under_pressure() || self.records.requested_bytes.is_some()
     }
 
     /// Without headroom a sparse segment must be freed first, for which raw pages make room.

@@ -154,7 +154,7 @@ impl ClientState {
         let (bytes, now) = (self.workers.get_charge(kind), self.core.get_time());
         bytes == 0
             || !self.shards.summarize_faults().may_be_discarding(now)
-                && self.workers.can_add_optional_worker(&self.core.account, bytes, now)
+                && self.workers.can_add_optional_worker(&self.core.account, kind, now)
                 // A disk worker is the only way to overlap reads when memory is short.
                 // Bulk workers let compression keep up with a growing guest.
                 && (kind == WorkerKind::Disk

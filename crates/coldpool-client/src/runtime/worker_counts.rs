@@ -9,6 +9,8 @@ use crate::allowance::{Purpose, Reservation};
 use crate::core::Account;
 
 const MAX_WORKER_COUNT: usize = 16;
+/// So many reads can overlap in a small VM, whatever other workers it has. They fit in the other half of its buffer limit.
+const MIN_DISK_WORKER_COUNT: usize = 4;
 /// A shard's lock serializes a quarter of each fault. More workers would only wait for it, and leave no backlog that lets one
 /// read take many events. `journal/parallel-faults.md` has the measurements.
 const FAULT_WORKERS_PER_SHARD: usize = 4;
@@ -105,11 +107,13 @@ impl WorkerCounts {
         self.get_count(kind) < task_count.min(max_count)
     }
 
-    /// Whether an optional worker of `bytes` may start at `now`, and fits the limits on buffers.
-    pub fn can_add_optional_worker(&self, account: &Account, bytes: usize, now: Instant) -> bool {
+    /// Whether an optional worker of `kind` may start at `now`, and fits the limits on buffers.
+    pub fn can_add_optional_worker(&self, account: &Account, kind: WorkerKind, now: Instant) -> bool {
         let reserved_bytes: usize = self.reservations.iter().flatten().map(Reservation::get_bytes).sum();
+        let (bytes, has_priority) =
+            (kind.get_bytes(), kind == WorkerKind::Disk && self.get_count(kind) < MIN_DISK_WORKER_COUNT);
         self.spawn_retry_time.is_none_or(|time| time <= now)
-            && reserved_bytes + bytes <= account.get_footprint().get_readahead_limit()
+            && (has_priority || reserved_bytes + bytes <= account.get_footprint().get_readahead_limit())
             && bytes <= account.get_available_buffer_bytes(0)
     }
 
