@@ -50,6 +50,7 @@ Each entry records one design decision: the problem, every option with its numbe
 | [Faults during a balloon's `madvise`](mmap-lock.md) | Why faults slow down during a balloon's `madvise` |
 | [Kernel bugs on the normal path](kernel-bugs.md) | Which kernel bugs the client can reach, and what it declines or avoids for each |
 | [Vendor kernels](vendor-kernels.md) | A table of each vendor's first fixed build decides, not the upstream version |
+| [Seccomp allowlists](seccomp-allowlists.md) | A delegate thread runs the library in Firecracker and Cloud Hypervisor, whose RAM is recognized by its KVM slots |
 | [Pooling shared RAM](deferred-sharing.md) | Private memory stands in for a memfd until its first export; which of those calls can fail |
 
 ## Client: finding cold pages and room

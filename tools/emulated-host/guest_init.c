@@ -1,12 +1,14 @@
 // The only process of the KVM guest. It sweeps over its pages: each is compared with what it must hold, and some are rewritten.
 // On the console, `r` starts sweeping, and `s` stops after one more whole sweep and prints the totals.
 // A wrong page ends the process, and so the guest.
+#include <fcntl.h>
 #include <pthread.h>
 #include <stdatomic.h>
 #include <stdbool.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 // With more threads than vCPUs, an asynchronous page fault has another thread to switch to.
@@ -72,7 +74,15 @@ static void wait_for_command(int expected) {
         if (command == EOF) exit(1);
 }
 
+// Loads /0.ko, /1.ko and so on, as far as they exist.
+static void load_modules(void) {
+    char path[] = "/0.ko";
+    for (int descriptor; (descriptor = open(path, O_RDONLY)) >= 0; path[1]++)
+        if (syscall(SYS_finit_module, descriptor, "", 0) != 0) perror(path);
+}
+
 int main(void) {
+    load_modules();
     for (size_t index = 0; index < PAGE_COUNT; index++) write_page(index, compute_seed(index, 0));
     for (;;) {
         uint64_t verified_page_count = 0;

@@ -25,6 +25,7 @@ PAGE_SIZE = 4096
 MADV_PAGEOUT = 21
 RAM_BYTES = 160 * MIB
 STOPPED_PATTERN = r"stopped: 2 vCPUs, \d+ pages verified\n"
+KERNEL_ARGUMENTS = "console=ttyS0 quiet no_timer_check mitigations=off cryptomgr.notests oops=panic panic=-1"
 # QEMU_VM_COMMAND, MIG_CMD_POSTCOPY_RAM_DISCARD, a length, a version and the RAM block's name.
 DISCARD_COMMAND_PATTERN = re.compile(rb"\x08\x00\x06..\x00\x06pc\.ram\x00", re.DOTALL)
 # Turns a hang into a failure. No passing step waits this long.
@@ -118,36 +119,22 @@ class Monitor:
         raise CheckError(f"QEMU exited during {command}")
 
 
-class Vm:
-    """A pooled QEMU process with the guest of guest_init.c."""
+class VmProcess:
+    """A VMM whose standard streams are the console of the guest of guest_init.c."""
 
-    def __init__(
-        self, name: str, *, idle_threshold: str = "0s", is_incoming: bool = False
-    ) -> None:
+    def __init__(self, name: str, arguments: list[str], descriptors: list[int]) -> None:
         self.name = name
         self.console_path = Path(f"/run/{name}.console")
-        connection, qemu_connection = socket.socketpair()
-        # Before Linux 6.13, a VM that is offered SVM is not pooled.
-        command = f"""
-            run --socket /run/coldpool/domains/default/pool.sock --idle-threshold {idle_threshold} --
-            qemu-system-x86_64 -name {name} -nodefaults -display none -no-reboot -accel kvm -cpu host,svm=off
-            -smp 2,sockets=2 -m {RAM_BYTES}B
-            -chardev socket,id=monitor,fd={qemu_connection.fileno()} -mon monitor,mode=control
-            -serial stdio -kernel /boot/vmlinux -initrd {INITRAMFS} {"-incoming defer" if is_incoming else ""}
-        """.split()
-        command += [
-            "-append",
-            "console=ttyS0 quiet no_timer_check mitigations=off cryptomgr.notests oops=panic panic=-1",
-        ]
-        with self.console_path.open("wb") as console, qemu_connection:
+        # Cloud Hypervisor reads only a terminal.
+        self.input_descriptor, terminal = os.openpty()
+        with self.console_path.open("wb") as console:
             self.process = subprocess.Popen(
-                [COLDPOOL, *command],
-                stdin=subprocess.PIPE,
+                [COLDPOOL, *arguments],
+                stdin=terminal,
                 stdout=console,
-                bufsize=0,
-                pass_fds=[qemu_connection.fileno()],
+                pass_fds=descriptors,
             )
-        self.monitor = Monitor(connection)
+        os.close(terminal)
 
     def read_console(self) -> str:
         return self.console_path.read_text(errors="replace")
@@ -156,7 +143,7 @@ class Vm:
         def poll() -> object:
             require(
                 self.process.poll() is None,
-                f"QEMU {self.name} exited with status {self.process.returncode}",
+                f"{self.name} exited with status {self.process.returncode}",
             )
             return predicate()
 
@@ -170,8 +157,7 @@ class Vm:
 
     def send_command(self, command: str, response_pattern: str) -> None:
         offset = len(self.read_console())
-        assert self.process.stdin
-        self.process.stdin.write(f"{command}\n".encode())
+        os.write(self.input_descriptor, f"{command}\n".encode())
         self.wait_for_line(response_pattern, offset)
 
     def start_sweeping(self) -> None:
@@ -189,6 +175,30 @@ class Vm:
             f"{field} of {self.name} reaches {minimum}",
             lambda: get_vm_status(self.process.pid).get(field, -1) >= minimum,
         )
+
+
+class Vm(VmProcess):
+    """A pooled QEMU process with the guest of guest_init.c."""
+
+    def __init__(
+        self, name: str, *, idle_threshold: str = "0s", is_incoming: bool = False
+    ) -> None:
+        connection, qemu_connection = socket.socketpair()
+        # Before Linux 6.13, a VM that is offered SVM is not pooled.
+        command = f"""
+            run --socket /run/coldpool/domains/default/pool.sock --idle-threshold {idle_threshold} --
+            qemu-system-x86_64 -name {name} -nodefaults -display none -no-reboot -accel kvm -cpu host,svm=off
+            -smp 2,sockets=2 -m {RAM_BYTES}B
+            -chardev socket,id=monitor,fd={qemu_connection.fileno()} -mon monitor,mode=control
+            -serial stdio -kernel /boot/vmlinux -initrd {INITRAMFS} {"-incoming defer" if is_incoming else ""}
+        """.split()
+        command += [
+            "-append",
+            KERNEL_ARGUMENTS,
+        ]
+        with qemu_connection:
+            super().__init__(name, command, [qemu_connection.fileno()])
+        self.monitor = Monitor(connection)
 
     def get_ram_address(self) -> int:
         text = self.monitor.execute("human-monitor-command", command_line="gpa2hva 0")

@@ -16,8 +16,9 @@ use rustix::io::Errno;
 use coldpool_linux::private_descriptors::close_inherited_descriptors;
 
 use crate::attachment::Attachment;
+use crate::confinement::forget_delegate;
 use crate::outage::retry_during_outage;
-use crate::process_state::{inspect_attachment, replace_state, update_attachment};
+use crate::process_state::{inspect_attachment, inspect_without_delegate, replace_state, update_attachment};
 use crate::range_filter::ADVISED_FILTER;
 use crate::sharing::{Admission, share_for_fork};
 use crate::{ALL_ADDRESSES, startup};
@@ -51,7 +52,7 @@ impl PendingFork {
     /// Makes `call`, which forks without handlers, unless a region must be restored first. Also returns the state for
     /// the child, which has no advice. This does not call `malloc`, so it is safe in the handler of a crash.
     pub fn fork_without_restore(call: impl FnOnce() -> libc::pid_t) -> Option<(libc::pid_t, Self)> {
-        let fork = || inspect_attachment(|attachment| (!attachment.has_inherited_region()).then(call));
+        let fork = || inspect_without_delegate(|attachment| (!attachment.has_inherited_region()).then(call));
         let pid = HAS_HANDLERS.load(Ordering::SeqCst).then(fork)??;
         Some((pid, Self { parent_pid: 0, child_attachment: Attachment::new() }))
     }
@@ -67,6 +68,10 @@ impl PendingFork {
     pub unsafe fn finish_in_child(self) {
         let mut attachment = self.child_attachment;
         ADVISED_FILTER.reset_in_child();
+        // A client of the child would inherit the allowlist of the thread that has forked.
+        if forget_delegate() {
+            attachment.ranges.0.clear();
+        }
         // Another thread may have removed a range since the copy was made.
         attachment.ranges.0.retain(|range| ADVISED_FILTER.may_overlap(&range.addresses));
         attachment.remove_unmapped_ranges(&ALL_ADDRESSES);

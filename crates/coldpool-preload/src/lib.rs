@@ -9,10 +9,12 @@
 mod advised_ranges;
 mod allocator;
 mod attachment;
+mod confinement;
 mod connection;
 mod fork;
 mod interposers;
 mod launch_options;
+mod memory_slots;
 mod open_file;
 mod outage;
 mod process_state;

@@ -1,16 +1,18 @@
 //! Makes a call that lacks memory wait for a service that is down, instead of failing.
 
+use std::time::Duration;
+
 use coldpool_client::{Client, Error};
 use rustix::io::Errno;
-use rustix::thread::{Timespec, nanosleep};
 
 use crate::attachment::Shortage;
+use crate::confinement::{run_on_delegate, sleep_on_futex};
 use crate::print_warning;
 use crate::startup::is_qemu;
 
 /// The result of a release with [`Shortage::Retry`] that must be repeated. No system call returns it.
 pub const OUTAGE_ERRNO: Errno = Errno::RESTART;
-const RETRY_INTERVAL: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Whether a release that has failed with `error` must be repeated. QEMU never waits: it makes such calls under a
 /// lock that its vCPUs need.
@@ -28,9 +30,10 @@ pub fn retry_during_outage<T>(mut call: impl FnMut(Shortage) -> Result<T, Errno>
             result => return result,
         }
         if !std::mem::replace(&mut has_printed_warning, true) {
-            print_warning("a call needs memory beyond the allowance, and waits for the service");
+            run_on_delegate(|| {
+                print_warning("a call needs memory beyond the allowance, and waits for the service")
+            });
         }
-        // Unlike the C library's function, this is no cancellation point.
-        let _ = nanosleep(&RETRY_INTERVAL);
+        sleep_on_futex(RETRY_INTERVAL);
     }
 }

@@ -16,6 +16,7 @@ use rustix::process::Pid;
 
 use crate::advised_ranges::State;
 use crate::attachment::Attachment;
+use crate::confinement::{run_on_delegate, sleep_on_futex};
 use crate::fork;
 use crate::range_filter::ADVISED_FILTER;
 use crate::startup::{await_admission, has_started};
@@ -23,8 +24,8 @@ use crate::startup::{await_admission, has_started};
 /// How long a call of a running VM waits for the service. One that queues behind another stays under the promised 100 ms.
 pub const SERVICE_TIMEOUT: Duration = Duration::from_millis(40);
 /// How long a starting VM waits for the registration thread. Without a free task it could not start a vCPU either.
-const THREAD_TIMEOUT: Duration = Duration::from_secs(30);
-const THREAD_POLL_INTERVAL: Duration = Duration::from_millis(20);
+pub const THREAD_TIMEOUT: Duration = Duration::from_secs(30);
+pub const THREAD_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const REPORT_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const THREAD_NAME: &str = "coldpool-attach";
 /// After this long without a range that is due, the registration thread exits.
@@ -100,19 +101,24 @@ fn lock_for_writing() -> RwLockWriteGuard<'static, ProcessState> {
 
 /// Calls `inspect` while no other thread changes the attachment or a pooled mapping.
 pub fn inspect_attachment<T>(inspect: impl FnOnce(&Attachment) -> T) -> T {
+    run_on_delegate(|| inspect_without_delegate(inspect))
+}
+
+/// Like [`inspect_attachment`], where `inspect` makes only the program's own system calls.
+pub fn inspect_without_delegate<T>(inspect: impl FnOnce(&Attachment) -> T) -> T {
     let _signals = block_signals();
     inspect(&get_locks().state.read().expect(UNPOISONED).attachment)
 }
 
 /// Calls `update` under the lock, and leaves the registrations that it makes due to the background.
 pub fn update_attachment<T>(update: impl FnOnce(&mut Attachment) -> T) -> T {
-    update_state(|state| update(&mut state.attachment))
+    run_on_delegate(|| update_state(|state| update(&mut state.attachment)))
 }
 
 /// Like [`update_attachment`], for an update that makes no registration due.
 pub fn update_without_registration<T>(update: impl FnOnce(&mut Attachment) -> T) -> T {
     let _signals = block_signals();
-    update(&mut lock_for_writing().attachment)
+    run_on_delegate(|| update(&mut lock_for_writing().attachment))
 }
 
 /// Like `recv_timeout`. In a process without a client, it also serves the connection, which may have no thread.
@@ -145,7 +151,7 @@ pub fn await_registration_backlog() {
         attachment.connection.is_some() && attachment.count_due_changes() > MAX_BACKLOG_COUNT
     };
     while inspect_attachment(has_backlog) && Instant::now() < deadline {
-        thread::sleep(Duration::from_millis(1));
+        sleep_on_futex(Duration::from_millis(1));
     }
 }
 
@@ -156,7 +162,7 @@ pub fn get_library_thread_id() -> Option<Pid> {
 
 /// Adds the mapped parts of `addresses` that are not advised yet.
 pub fn insert_range(addresses: &Range<usize>, range_state: &State) {
-    insert_and_update(addresses, range_state, |_| {});
+    run_on_delegate(|| insert_and_update(addresses, range_state, |_| {}));
 }
 
 fn insert_and_update<T>(
@@ -180,7 +186,7 @@ fn insert_and_update<T>(
     })
 }
 
-/// Handles `MADV_MERGEABLE`. Ends a starting VM that is refused for lack of capacity.
+/// Handles `MADV_MERGEABLE`. Ends a starting VM that is refused for lack of capacity. Call it on the delegate.
 pub fn advise_range(addresses: &Range<usize>) {
     let (start, (sender, refusals)) = (Instant::now(), mpsc::channel());
     let timeout = insert_and_update(addresses, &State::new_due(), |state| {
@@ -223,7 +229,7 @@ pub fn retry_registration_thread() -> Option<Duration> {
     };
     if LACKS_THREAD.get() && inspect_attachment(get_delay).is_zero() {
         LACKS_THREAD.set(false);
-        update_state(|_| {});
+        update_attachment(|_| {});
     }
     LACKS_THREAD.get().then(|| inspect_attachment(get_delay))
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use std::{ptr, slice, thread};
 
 use crate::advised_ranges::are_overlapping;
+use crate::confinement::sleep_on_futex;
 use crate::fork::finish_fork_in_child;
 
 const CALL_POLL_INTERVAL: Duration = Duration::from_micros(50);
@@ -141,7 +142,7 @@ impl RangeFilter {
         }
         while self.is_unmapping.load(SeqCst) {
             finish_fork_in_child();
-            thread::sleep(CALL_POLL_INTERVAL);
+            sleep_on_futex(CALL_POLL_INTERVAL);
         }
         self.search_slots(addresses)
     }
@@ -156,7 +157,7 @@ impl RangeFilter {
                 return candidate.is_some_and(|candidate| are_overlapping(&candidate, addresses));
             }
             finish_fork_in_child();
-            thread::yield_now();
+            sleep_on_futex(Duration::ZERO);
         }
     }
 }

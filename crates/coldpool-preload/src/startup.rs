@@ -5,7 +5,7 @@
 use std::cell::Cell;
 use std::env;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
@@ -16,6 +16,7 @@ use coldpool_protocol::launch;
 
 use crate::advised_ranges::{AdvisedRange, State};
 use crate::attachment::Attachment;
+use crate::confinement::{has_delegate, run_on_delegate};
 use crate::launch_options::allows_unpooled;
 use crate::print_warning;
 use crate::process_state::{SERVICE_TIMEOUT, inspect_attachment, receive_while_reporting};
@@ -52,22 +53,31 @@ static HAS_SEEN_ROM: AtomicBool = AtomicBool::new(false);
 static HAS_STARTED: AtomicBool = AtomicBool::new(false);
 
 /// Whether the program is QEMU, whose start always ends with [`record_poll`].
-static IS_QEMU: LazyLock<bool> = LazyLock::new(|| {
-    // The executable can also be the loader, and the first argument a link such as `kvm`.
+static IS_QEMU: LazyLock<bool> = LazyLock::new(|| has_program_path(launch::is_qemu_path));
+static IS_MICROVM_MONITOR: LazyLock<bool> =
+    LazyLock::new(|| has_program_path(launch::is_microvm_monitor_path));
+
+/// The executable can also be the loader, and the first argument a link such as `kvm`.
+fn has_program_path(is_expected: fn(&Path) -> bool) -> bool {
     let paths = [env::current_exe().ok(), env::args_os().next().map(PathBuf::from)];
-    paths.iter().flatten().any(|path| launch::is_qemu_path(path))
-});
+    paths.iter().flatten().any(|path| is_expected(path))
+}
 
 static HAS_PRECONFIG_OPTION: LazyLock<bool> =
     LazyLock::new(|| env::args_os().any(|argument| argument == "-preconfig" || argument == "--preconfig"));
 
 /// Call it when the library is loaded, since the program can change its arguments and its root directory.
 pub fn identify_program() {
-    _ = (*IS_QEMU, *HAS_PRECONFIG_OPTION);
+    _ = (*IS_QEMU, *IS_MICROVM_MONITOR, *HAS_PRECONFIG_OPTION);
 }
 
 pub fn is_qemu() -> bool {
     *IS_QEMU
+}
+
+/// Whether the program is Firecracker or Cloud Hypervisor.
+pub fn is_microvm_monitor() -> bool {
+    *IS_MICROVM_MONITOR
 }
 
 /// From now on, no refusal ends the VM.
@@ -179,7 +189,9 @@ pub fn measure_silence(start: Instant) -> Duration {
 /// Follows the release of `addresses` for a call that keeps them out of the pool. A starting VM needs their full size.
 pub fn admit_unpoolable_range(addresses: &Range<usize>) {
     if !has_started() && ADVISED_FILTER.may_overlap(addresses) {
-        await_unpooled_verdict(addresses, false, measure_pause(Instant::now()), |_| false);
+        run_on_delegate(|| {
+            await_unpooled_verdict(addresses, false, measure_pause(Instant::now()), |_| false)
+        });
     }
 }
 
@@ -329,7 +341,9 @@ fn is_zero_block(address: usize) -> bool {
     let mut block = [1_u8; BLOCK_SIZE];
     let [local, remote] = [block.as_mut_ptr().cast(), address as *mut _]
         .map(|iov_base| libc::iovec { iov_base, iov_len: BLOCK_SIZE });
+    // The main thread may have exited, but the library's allowlist names only its id.
+    let id = if has_delegate() { rustix::process::getpid() } else { rustix::thread::gettid() };
     // SAFETY: the call writes only `block`.
-    unsafe { libc::process_vm_readv(libc::gettid(), &raw const local, 1, &raw const remote, 1, 0) };
+    unsafe { libc::process_vm_readv(id.as_raw_pid(), &raw const local, 1, &raw const remote, 1, 0) };
     block == [0; BLOCK_SIZE]
 }

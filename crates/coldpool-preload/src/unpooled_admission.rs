@@ -12,6 +12,7 @@ use rustix::io::Errno;
 
 use crate::advised_ranges::{AdvisedRange, State, are_overlapping};
 use crate::attachment::Attachment;
+use crate::confinement::run_on_delegate;
 use crate::launch_options::allows_unpooled;
 use crate::print_warning;
 use crate::process_state::{inspect_attachment, receive_while_reporting, update_without_registration};
@@ -120,9 +121,11 @@ fn await_admission(ranges: &[Range<usize>], is_temporary: bool) -> Result<Option
 
 /// Gets RAM for `addresses`, which another userfaultfd will have. It succeeds without that RAM in an outage.
 pub fn await_temporary_admission(addresses: &Range<usize>) -> Result<(), Errno> {
-    await_admission(slice::from_ref(addresses), true).map(drop).map_err(|error| {
-        print_warning(format_args!("no RAM for the memory of another userfaultfd: {error}"));
-        Errno::NOMEM
+    run_on_delegate(|| {
+        await_admission(slice::from_ref(addresses), true).map(drop).map_err(|error| {
+            print_warning(format_args!("no RAM for the memory of another userfaultfd: {error}"));
+            Errno::NOMEM
+        })
     })
 }
 

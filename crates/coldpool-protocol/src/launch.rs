@@ -21,3 +21,16 @@ pub fn is_qemu_path(path: &std::path::Path) -> bool {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     name.starts_with("qemu-system-") || name.starts_with("qemu-kvm")
 }
+
+/// How the names of their executables start.
+pub const FIRECRACKER_NAME: &str = "firecracker";
+pub const CLOUD_HYPERVISOR_NAME: &str = "cloud-hypervisor";
+
+/// The memfd that QEMU has in place of a memory backend's, while that is pooled.
+pub const PLACEHOLDER_NAME: &std::ffi::CStr = c"coldpool-placeholder";
+
+/// Whether `path` names Firecracker or Cloud Hypervisor, whose RAM is pooled without advice.
+pub fn is_microvm_monitor_path(path: &std::path::Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    name.starts_with(FIRECRACKER_NAME) || name.starts_with(CLOUD_HYPERVISOR_NAME)
+}

@@ -14,6 +14,7 @@ mod status_table;
 mod text_table;
 mod units;
 mod vm_process;
+mod vmm_support;
 
 use std::io::{self, Write};
 use std::path::PathBuf;

@@ -12,6 +12,7 @@ use rustix::io::Errno;
 use super::devices::UDMABUF_REASON;
 use super::residency::prepare_pagemap;
 use super::set_errno;
+use crate::confinement::run_on_delegate;
 use crate::print_warning;
 use crate::process_state::{SERVICE_TIMEOUT, inspect_attachment};
 use crate::range_filter::ADVISED_FILTER;
@@ -51,7 +52,9 @@ unsafe fn finish_open(descriptor: c_int, path: *const c_char, flags: c_int) -> c
         coldpool_linux::direct_io::report_unpinned_io();
     }
     let needs_admission = flags & libc::O_DIRECT != 0 || is_vhost_scsi;
-    if (!needs_admission || admit_descriptor(descriptor)) && prepare_pagemap(descriptor, path).is_ok() {
+    if (!needs_admission || run_on_delegate(|| admit_descriptor(descriptor)))
+        && prepare_pagemap(descriptor, path).is_ok()
+    {
         return descriptor;
     }
     close_descriptor(descriptor);
@@ -132,9 +135,9 @@ unsafe fn control_descriptor(
     if command != libc::F_SETFL || argument & c_long::from(libc::O_DIRECT) == 0 {
         return call(command, argument);
     }
-    let previous_flags = call(libc::F_GETFL, 0);
+    let previous_flags = run_on_delegate(|| call(libc::F_GETFL, 0));
     let result = call(command, argument);
-    if result < 0 || admit_descriptor(descriptor) {
+    if result < 0 || run_on_delegate(|| admit_descriptor(descriptor)) {
         return result;
     }
     call(libc::F_SETFL, previous_flags.into());
@@ -197,7 +200,7 @@ unsafe fn remove_refused_descriptors(message: &mut libc::msghdr) {
     // SAFETY: the caller's guarantee.
     let rights = unsafe { iterate_passed_descriptors(message) }.next();
     if let Some((header_address, descriptors)) = rights
-        && !descriptors.iter().copied().all(admit_descriptor)
+        && !run_on_delegate(|| descriptors.iter().copied().all(admit_descriptor))
     {
         descriptors.iter().copied().for_each(close_descriptor);
         message.msg_controllen = header_address - message.msg_control.addr();

@@ -19,6 +19,7 @@ use super::userfaultfd::{get_range_pages, register_range};
 use super::{add_restriction, change_mappings, get_pages, return_integer};
 use crate::ALL_ADDRESSES;
 use crate::attachment::Shortage;
+use crate::confinement::run_on_delegate;
 use crate::restriction::{DescriptorIdentity, Restriction};
 use crate::sharing::{Admission, share_for_device};
 
@@ -41,11 +42,13 @@ fn prepare_pinning(
     interface: &str,
     shortage: Shortage,
 ) -> Result<(), Errno> {
-    let descriptor = Some(DescriptorIdentity::read(descriptor).ok_or(Errno::BADF)?);
-    add_restriction(
-        Restriction { addresses, reason: format!("{interface} pins the memory"), descriptor },
-        shortage,
-    )
+    run_on_delegate(|| {
+        let descriptor = Some(DescriptorIdentity::read(descriptor).ok_or(Errno::BADF)?);
+        add_restriction(
+            Restriction { addresses, reason: format!("{interface} pins the memory"), descriptor },
+            shortage,
+        )
+    })
 }
 
 fn is_vdpa_device(descriptor: c_int) -> bool {
@@ -87,7 +90,9 @@ pub(super) unsafe fn ioctl(descriptor: c_int, request: c_ulong, argument: *mut c
         UDMABUF_CREATE | UDMABUF_CREATE_LIST => {
             share_for_device(UDMABUF_REASON, Admission::Overdrawn).and_then(|()| call())
         }
-        VHOST_SET_OWNER if is_vdpa_device(descriptor) => pin_memory("vDPA", Shortage::Fail),
+        VHOST_SET_OWNER if run_on_delegate(|| is_vdpa_device(descriptor)) => {
+            pin_memory("vDPA", Shortage::Fail)
+        }
         // The client recognizes this device only by the usual name of its node.
         VHOST_SCSI_SET_ENDPOINT => pin_memory("vhost-scsi", Shortage::Overdraw),
         VDUSE_IOTLB_REG_UMEM => pin_memory("VDUSE", Shortage::Fail),

@@ -3,9 +3,9 @@
 //! A call of an exported symbol reaches its first definition, which may be another library's and call `syscall` in
 //! turn. So the functions are private, and never inlined, which keeps the optimizer from merging them with these.
 
-use std::ffi::{c_char, c_int, c_uint, c_ulong, c_void};
+use std::ffi::{c_char, c_int, c_long, c_uint, c_ulong, c_void};
 
-use super::{advice, devices, mappings, memfds, processes, residency, unmapping};
+use super::{advice, devices, mappings, memfds, processes, residency, seccomp, unmapping};
 
 macro_rules! export_functions {
     ($($name:ident($($argument:ident: $type:ty),*) -> $result:ty = $function:path;)*) => {$(
@@ -38,6 +38,7 @@ export_functions! {
     munlockall() -> c_int = mappings::munlockall;
     munmap(address: *mut c_void, length: usize) -> c_int = unmapping::munmap;
     pkey_mprotect(address: *const c_void, length: usize, protection: c_int, key: c_int) -> c_int = mappings::pkey_mprotect;
+    prctl(option: c_int, second: c_long, third: c_long, fourth: c_long, fifth: c_long) -> c_int = seccomp::prctl;
     process_madvise(process: c_int, ranges: *const libc::iovec, count: usize, advice: c_int, flags: c_uint)
         -> isize = advice::process_madvise;
     setns(descriptor: c_int, namespace_type: c_int) -> c_int = processes::setns;

@@ -1,4 +1,4 @@
-//! The requests to KVM that rule out pooling, because the guest has state that eviction would lose.
+//! The requests to KVM that give it memory, and those that rule out pooling, because the guest has state that eviction would lose.
 //! `journal/bugs/state-outside-the-pages.md` lists them.
 
 use std::ffi::{c_int, c_long, c_void};
@@ -10,10 +10,12 @@ use coldpool_linux::kvm::offers_nested_virtualization;
 use rustix::io::Errno;
 use rustix::ioctl::{Opcode, opcode};
 
-use super::userfaultfd::end_expected_postcopy;
+use super::userfaultfd::{end_expected_postcopy, get_range_pages};
 use super::{CallResult, add_restriction};
 use crate::ALL_ADDRESSES;
 use crate::attachment::Shortage;
+use crate::confinement::run_on_delegate;
+use crate::memory_slots::advise_slot;
 use crate::process_state::retry_registration_thread;
 use crate::restriction::Restriction;
 use crate::startup::end_startup;
@@ -29,6 +31,18 @@ const KVM_CAP_PPC_SECURE_GUEST: u32 = 181;
 const KVM_CAP_ARM_MTE: u32 = 205;
 /// `KVM_VM_TYPE_ARM_PROTECTED`, and the bit below it for realms. The VM types of other architectures are small numbers.
 const ARM_CONFIDENTIAL_TYPES: usize = 0b11 << 30;
+
+const KVM_MEM_READONLY: u32 = 2;
+
+/// A `kvm_userspace_memory_region`.
+#[repr(C)]
+struct MemorySlot {
+    _index: u32,
+    flags: u32,
+    _guest_address: u64,
+    size: u64,
+    host_address: u64,
+}
 
 const MTE_REASON: &str = "the guest uses MTE, whose memory tags eviction would lose";
 
@@ -47,8 +61,11 @@ fn update_scratch_vms<T>(update: impl FnOnce(&mut Vec<(c_int, bool)>) -> T) -> T
 
 /// Keeps all present and later memory out of the pool.
 fn decline_pooling(reason: impl ToString) -> Result<(), Errno> {
-    let restriction = Restriction { addresses: ALL_ADDRESSES, reason: reason.to_string(), descriptor: None };
-    add_restriction(restriction, Shortage::Overdraw)
+    run_on_delegate(|| {
+        let restriction =
+            Restriction { addresses: ALL_ADDRESSES, reason: reason.to_string(), descriptor: None };
+        add_restriction(restriction, Shortage::Overdraw)
+    })
 }
 
 /// Returns why the guest cannot be pooled once `request` has been made.
@@ -117,6 +134,13 @@ pub unsafe fn control_kvm(
             vms.retain(|vm| vm.0 != vm_descriptor);
             vms.push((vm_descriptor, false));
         });
+    }
+    if matches!(request, KVM_SET_USER_MEMORY_REGION | KVM_SET_USER_MEMORY_REGION2) && !argument.is_null() {
+        // SAFETY: the arguments of both requests start with these fields.
+        let slot = unsafe { argument.cast::<MemorySlot>().read_unaligned() };
+        if slot.flags & KVM_MEM_READONLY == 0 {
+            advise_slot(&get_range_pages(slot.host_address, slot.size));
+        }
     }
     // SAFETY: the kernel has accepted the argument.
     if unsafe { offers_nested_virtualization(request, argument) }

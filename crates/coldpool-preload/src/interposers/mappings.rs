@@ -10,9 +10,10 @@ use super::userfaultfd::record_munlockall;
 use super::{CallResult, change_mappings, dispatch_call, get_pages, return_integer};
 use crate::advised_ranges::State;
 use crate::attachment::{Attachment, FlagAdvice, check_mapped};
+use crate::confinement::run_on_delegate;
 use crate::launch_options::get_launch_options;
 use crate::outage::retry_during_outage;
-use crate::process_state::{advise_range, inspect_attachment, update_attachment};
+use crate::process_state::{advise_range, inspect_without_delegate, update_attachment};
 use crate::range_filter::ADVISED_FILTER;
 use crate::sharing;
 use crate::startup::{admit_unpoolable_range, end_startup, is_qemu, record_ram_block};
@@ -34,7 +35,7 @@ pub(super) unsafe fn madvise(address: *mut c_void, length: usize, advice: c_int)
     return_integer(match advice {
         // Never forwarded: UFFDIO_MOVE refuses KSM pages, and KSM would share across trust domains.
         libc::MADV_MERGEABLE if get_launch_options().is_some() => {
-            check_mapped(&pages).map(|()| advise_range(&pages)).map(|()| 0)
+            run_on_delegate(|| check_mapped(&pages).map(|()| advise_range(&pages)).map(|()| 0))
         }
         libc::MADV_UNMERGEABLE => retry_during_outage(|shortage| {
             dispatch_call(&[&pages], call, |attachment, _| {
@@ -42,7 +43,12 @@ pub(super) unsafe fn madvise(address: *mut c_void, length: usize, advice: c_int)
             })
         }),
         libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED => drop_pages(&pages, call),
-        libc::MADV_FREE => discard_pages(&pages, call, |attachment| free_pages(attachment, &pages)),
+        libc::MADV_FREE => match ADVISED_FILTER.begin_unlocked_call(&[&pages]) {
+            Some(_unlocked_call) => call(),
+            None => {
+                run_on_delegate(|| discard_pages(&pages, call, |attachment| free_pages(attachment, &pages)))
+            }
+        },
         libc::MADV_HUGEPAGE => apply_advice(FlagAdvice::HugePage),
         libc::MADV_NOHUGEPAGE => apply_advice(FlagAdvice::NoHugePage),
         libc::MADV_DONTFORK => {
@@ -117,7 +123,7 @@ fn discard_pages(
     }
     // The pages may hold the only evidence that the guest has run.
     end_startup();
-    let result = inspect_attachment(|attachment| {
+    let result = inspect_without_delegate(|attachment| {
         let mut states = attachment.ranges.iterate_overlapping(pages).map(|range| &range.state);
         states
             .any(|state| state.is_with_client() || matches!(state, State::Pending { .. }))
@@ -131,6 +137,7 @@ fn discard_pages(
 /// allowed the client's system calls.
 fn try_discard_in_client(attachment: &Attachment, pages: &Range<usize>) -> bool {
     is_qemu()
+        && !crate::confinement::has_delegate()
         && attachment.ranges.iterate_overlapping(pages).all(|range| range.state == State::Pooled)
         && attachment.get_client().is_some_and(|client| client.try_discard_pages(pages.clone()))
 }

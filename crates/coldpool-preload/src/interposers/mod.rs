@@ -6,13 +6,12 @@
 
 /// Returns a closure that makes the system call of the interposed function.
 macro_rules! forward_call {
-    ($number:ident $(, $argument:expr)*) => {
+    ($number:ident $(, $argument:expr)*) => {{
+        let was_delegating = crate::confinement::is_delegating();
+        let arguments = [$($argument as libc::c_long),*];
         // SAFETY: the program asked for this call with these arguments.
-        || match unsafe { super::get_next_syscall()(libc::$number $(, $argument as libc::c_long)*) } {
-            -1 => Err(rustix::io::Errno::from_raw_os_error(super::get_errno())),
-            result => Ok(result),
-        }
-    };
+        move || crate::confinement::run_on_caller(was_delegating, || unsafe { super::call_kernel(libc::$number, &arguments) })
+    }};
 }
 
 /// Evaluates to the function `$name`, of the type `$signature`, that this library precedes in the lookup order.
@@ -46,6 +45,7 @@ mod mappings;
 mod memfds;
 mod processes;
 mod residency;
+mod seccomp;
 mod system_calls;
 mod unmapping;
 mod userfaultfd;
@@ -60,7 +60,7 @@ use rustix::param::page_size;
 
 pub use self::exec::prepare_exec;
 pub use self::mappings::{discard_private_pages, forward_advice};
-pub use self::system_calls::get_next_syscall;
+pub use self::system_calls::{get_next_syscall, is_unreadable};
 use crate::attachment::{Attachment, Shortage};
 use crate::process_state::{await_registration_backlog, inspect_attachment, update_attachment};
 use crate::range_filter::ADVISED_FILTER;
@@ -73,6 +73,18 @@ type CallResult = Result<c_long, Errno>;
 fn get_errno() -> c_int {
     // SAFETY: the location belongs to this thread.
     unsafe { *libc::__errno_location() }
+}
+
+/// # Safety
+/// The system call `number` is sound with these `arguments`.
+unsafe fn call_kernel(number: c_long, arguments: &[c_long]) -> CallResult {
+    let [first, second, third, fourth, fifth, sixth] =
+        std::array::from_fn(|index| arguments.get(index).copied().unwrap_or(0));
+    // SAFETY: the caller's guarantee.
+    match unsafe { get_next_syscall()(number, first, second, third, fourth, fifth, sixth) } {
+        -1 => Err(Errno::from_raw_os_error(get_errno())),
+        result => Ok(result),
+    }
 }
 
 fn set_errno(errno: Errno) {

@@ -13,6 +13,7 @@ use rustix::param::page_size;
 
 use super::{add_restriction, get_pages, return_integer};
 use crate::ALL_ADDRESSES;
+use crate::confinement::run_on_delegate;
 use crate::outage::retry_during_outage;
 use crate::process_state::inspect_attachment;
 use crate::range_filter::ADVISED_FILTER;
@@ -61,11 +62,16 @@ fn is_own_pagemap(descriptor: c_int) -> io::Result<bool> {
 /// duplicate is closed.
 /// Its reads cannot be corrected, since the C library makes them internally too.
 pub(super) fn prepare_pagemap(descriptor: c_int, path: &CStr) -> Result<(), Errno> {
-    if !path.to_bytes().ends_with(b"pagemap") || is_own_pagemap(descriptor).is_ok_and(|is_own| !is_own) {
+    if !path.to_bytes().ends_with(b"pagemap") {
         return Ok(());
     }
-    let (reason, descriptor) =
-        ("the program reads its pagemap".into(), DescriptorIdentity::read_with_duplicates(descriptor));
-    let restriction = Restriction { addresses: ALL_ADDRESSES, reason, descriptor };
-    retry_during_outage(|shortage| add_restriction(restriction.clone(), shortage))
+    run_on_delegate(|| {
+        if is_own_pagemap(descriptor).is_ok_and(|is_own| !is_own) {
+            return Ok(());
+        }
+        let (reason, descriptor) =
+            ("the program reads its pagemap".into(), DescriptorIdentity::read_with_duplicates(descriptor));
+        let restriction = Restriction { addresses: ALL_ADDRESSES, reason, descriptor };
+        retry_during_outage(|shortage| add_restriction(restriction.clone(), shortage))
+    })
 }

@@ -1,6 +1,6 @@
 //! The C library's `syscall`, through which a program can make the same calls as with the functions of their names.
 
-use std::ffi::{c_int, c_long};
+use std::ffi::{c_int, c_long, c_void};
 
 use super::advice::process_madvise;
 use super::devices::ioctl;
@@ -9,6 +9,7 @@ use super::mappings::{madvise, mlock, mlock2, mlockall, mprotect, munlock, munlo
 use super::memfds::{fallocate, memfd_create};
 use super::processes::{fork_process, setns, unshare};
 use super::residency::mincore;
+use super::seccomp::{prctl, seccomp};
 use super::unmapping::{mmap, mremap, munmap, shmat, shmdt};
 
 type Syscall = unsafe extern "C" fn(c_long, ...) -> c_long;
@@ -19,13 +20,13 @@ pub fn get_next_syscall() -> Syscall {
 }
 
 /// Whether the kernel cannot read 8 bytes at `address`. A seccomp filter may forbid `process_vm_readv`.
-fn is_unreadable(address: c_long) -> bool {
+pub fn is_unreadable(address: *const c_void) -> bool {
     const INVALID_OPERATION: c_long = -1;
     // SAFETY: the kernel reads a signal mask at `address`, then rejects the operation and changes nothing.
     let result = unsafe {
         get_next_syscall()(libc::SYS_rt_sigprocmask, INVALID_OPERATION, address, 0_usize, size_of::<u64>())
     };
-    result == -1 && super::get_errno() == libc::EFAULT
+    address.is_null() || result == -1 && super::get_errno() == libc::EFAULT
 }
 
 /// Returns the `clone` flags of a system call that creates a process or a thread.
@@ -38,7 +39,7 @@ unsafe fn get_clone_flags(number: c_long, argument: c_long) -> Option<c_int> {
         #[cfg(target_arch = "x86_64")]
         libc::SYS_fork => Some(0),
         libc::SYS_clone => Some(argument as c_int),
-        libc::SYS_clone3 if is_unreadable(argument) => None,
+        libc::SYS_clone3 if is_unreadable(argument as _) => None,
         // SAFETY: a `clone_args` starts with the flags.
         libc::SYS_clone3 => unsafe { (argument as *const u64).as_ref() }.map(|flags| *flags as c_int),
         _ => None,
@@ -65,6 +66,10 @@ unsafe extern "C" fn syscall(
             libc::SYS_ioctl => ioctl(first as _, second as _, third as _).into(),
             libc::SYS_madvise => madvise(first as _, second as _, third as _).into(),
             libc::SYS_memfd_create => memfd_create(first as _, second as _).into(),
+            libc::SYS_prctl if first == libc::PR_SET_SECCOMP.into() => {
+                prctl(first as _, second, third, fourth, fifth).into()
+            }
+            libc::SYS_seccomp => seccomp(first as _, second as _, third as _).into(),
             libc::SYS_mincore => mincore(first as _, second as _, third as _).into(),
             libc::SYS_mlock => mlock(first as _, second as _).into(),
             libc::SYS_mlock2 => mlock2(first as _, second as _, third as _).into(),

@@ -9,6 +9,7 @@ use std::{io, ptr};
 
 use coldpool_client::{ConversionTarget, MemoryConverter};
 use coldpool_linux::memory_policy::MemoryPolicy;
+use coldpool_protocol::launch::PLACEHOLDER_NAME;
 use rustix::fs::{
     FallocateFlags, MemfdFlags, SealFlags, Stat, fcntl_add_seals, fcntl_get_seals, memfd_create,
 };
@@ -19,7 +20,6 @@ use rustix::param::page_size;
 use crate::interposers::{discard_private_pages, forward_advice};
 
 pub const MEMFD_NAME: &CStr = c"memory-backend-memfd";
-const PLACEHOLDER_NAME: &CStr = c"coldpool-placeholder";
 /// With `WRITE`, a peer's writable mapping fails at once. Any other raises `SIGBUS`, since the file is empty.
 const PLACEHOLDER_SEALS: SealFlags =
     SealFlags::SEAL.union(SealFlags::SHRINK).union(SealFlags::GROW).union(SealFlags::WRITE);

@@ -13,6 +13,7 @@ use super::{
 };
 use crate::advised_ranges::are_overlapping;
 use crate::attachment::Shortage;
+use crate::confinement::run_on_delegate;
 use crate::process_state::update_attachment;
 use crate::restriction::Restriction;
 use crate::startup::end_refused_start;
@@ -60,7 +61,7 @@ pub fn export_placeholder(descriptor: c_int, reason: &str, admission: Admission)
 fn share_all_backends(reason: &str, admission: Admission, descriptor: Option<c_int>) -> Result<(), Errno> {
     new_memfd::record_export(None);
     if BACKEND_FILTER.is_empty() {
-        SHARING_REASON.get_or_init(|| reason.into());
+        run_on_delegate(|| SHARING_REASON.get_or_init(|| reason.into()));
         return Ok(());
     }
     let share = |backends: &mut Backends| {

@@ -15,6 +15,7 @@ use super::backend::{Backend, FileIdentity, MEMFD_NAME, MappingFlags, inspect_me
 use super::export::record_sharing_reason;
 use super::{Backends, SHARING_REASON, update_backends};
 use crate::advised_ranges::are_overlapping;
+use crate::confinement::has_delegate;
 use crate::launch_options::get_launch_options;
 use crate::range_filter::ADVISED_FILTER;
 
@@ -39,6 +40,7 @@ pub fn record_memfd(name: &CStr, flags: c_uint, descriptor: c_int) {
     if name == MEMFD_NAME
         && flags & (libc::MFD_HUGETLB | libc::MFD_CLOEXEC) == libc::MFD_CLOEXEC
         && get_launch_options().is_some()
+        && !has_delegate()
         && let Some((_, status)) = inspect_memfd(descriptor)
     {
         let identity = FileIdentity::from(&status);

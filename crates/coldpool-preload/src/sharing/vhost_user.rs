@@ -12,6 +12,7 @@ use rustix::io::Errno;
 use rustix::net::RecvFlags;
 
 use super::export::{Admission, share_for_device};
+use crate::confinement::has_delegate;
 
 /// The request `VHOST_USER_GET_FEATURES`, the flags of a reply in version 1, and the size of the payload.
 const REPLY_HEADER: [u32; 3] = [1, 0b101, 8];
@@ -46,7 +47,8 @@ pub unsafe fn admit_vhost_user_device(
         (BorrowedFd::borrow_raw(socket), is_reply)
     };
     // The peer of a serial port can send the same bytes, but QEMU never blocks on that socket.
-    if !is_reply || fcntl_getfl(socket).is_ok_and(|flags| flags.contains(OFlags::NONBLOCK)) {
+    if !is_reply || has_delegate() || fcntl_getfl(socket).is_ok_and(|flags| flags.contains(OFlags::NONBLOCK))
+    {
         return Ok(());
     }
     let can_fail = REFUSAL_COUNT.get() < MAX_REFUSAL_COUNT && !has_infallible_caller();

@@ -6,7 +6,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 use coldpool_linux::kernel::bugs::Guard;
 use coldpool_linux::kernel::{VERSION_VARIABLE, get_kernel};
 use coldpool_linux::userfaultfd::{FaultScope, OpenError, Userfaultfd};
@@ -20,7 +20,10 @@ use rustix::process::{Resource, getrlimit, getuid};
 
 use crate::config::{DEFAULT_DOMAIN, Settings};
 use crate::service_address::DEFAULT_RUNTIME_DIRECTORY;
+use crate::status_table::remove_control_characters;
 use crate::text_table::format_bytes;
+use crate::vm_process::select_vm;
+use crate::vmm_support::find_support_row;
 
 const MIN_VM_DESCRIPTORS: u64 = 1024;
 /// Enough for the segments of a few hundred VMs.
@@ -41,6 +44,9 @@ pub struct Arguments {
     /// Spill directory to check
     #[arg(long, value_name = "DIR")]
     spill_dir: Option<PathBuf>,
+    /// Also say whether this running VM is pooled: a name in the status, or the pid of any process
+    #[arg(long, value_name = "VM")]
+    vm: Option<String>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -111,6 +117,7 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
         };
         outcomes.push(("spill directory", spill_outcome));
         outcomes.push(("service", check_service(&runtime_directory)));
+        outcomes.extend(arguments.vm.map(|selector| ("VM", check_vm(&runtime_directory, &selector))));
     }
 
     let mut failure_count = 0;
@@ -276,6 +283,46 @@ fn check_service(runtime_directory: &Path) -> Outcome {
             Ok("not checked, since only root and the service's user may query it".to_owned())
         }
         Err(error) => Err(Severity::Warning.with_remedy(error, "run `systemctl start coldpool`")),
+    }
+}
+
+/// Gives the manual's row for the VM's VMM and memory backend, and what the service knows of it.
+fn check_vm(runtime_directory: &Path, selector: &str) -> Outcome {
+    let status = send_request(runtime_directory, &OperatorRequest::GetStatus);
+    let vm =
+        status.as_ref().map_err(|error| anyhow!("{error}")).and_then(|status| select_vm(status, selector));
+    let pid = match (&vm, selector.trim_start_matches("pid:").parse()) {
+        (Ok(vm), _) => vm.pid,
+        (Err(_), Ok(pid)) => pid,
+        (Err(error), Err(_)) => return Err(Severity::Failure.with_remedy(error, "give the pid of the VM")),
+    };
+    let (row, ram_bytes) = find_support_row(pid).map_err(|error| {
+        Severity::Failure.with_remedy(error, "give the pid of a running VM, as root or as its user")
+    })?;
+    let finding =
+        format!("{}; pools: {}; evidence: {}", row.description.join("; "), row.pooling, row.evidence);
+    let (pooled_bytes, state) = match vm {
+        Err(_) if status.is_err() => (0, "the service cannot be asked whether it is pooled".to_owned()),
+        Err(_) => (0, "the service does not have it".to_owned()),
+        Ok(vm) => {
+            let bytes = vm.usage.statistics.region_bytes;
+            match &vm.unpooled_reason {
+                Some(reason) => (
+                    0,
+                    format!(
+                        "{} is not pooled: {}",
+                        format_bytes(vm.usage.unpooled_bytes),
+                        remove_control_characters(reason)
+                    ),
+                ),
+                None => (bytes, format!("{} of its memory is pooled", format_bytes(bytes))),
+            }
+        }
+    };
+    // QEMU's ROMs and video RAM are pooled even if its main RAM is not advised.
+    match pooled_bytes as u64 >= ram_bytes {
+        true => Ok(format!("{finding}\n{state}")),
+        false => Err(Severity::Warning.with_remedy(format!("{finding}\n{state}"), row.activation)),
     }
 }
 

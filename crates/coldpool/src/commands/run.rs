@@ -40,8 +40,8 @@ const MIN_LIBRARY_DESCRIPTOR: i32 = 100;
 
 /// Run an unmodified program, such as QEMU, with its memory in the pool
 ///
-/// Pools the memory that the program advises MADV_MERGEABLE, as QEMU does for guest RAM. The program must
-/// be dynamically linked, and have no seccomp allowlist. It replaces this process, and starts even if the service is down or hung.
+/// Pools the memory that the program advises MADV_MERGEABLE, as QEMU does for guest RAM, and the RAM of Firecracker
+/// and Cloud Hypervisor. The program must be dynamically linked. It replaces this process, and starts even if the service is down or hung.
 /// If the service has no capacity for the RAM with which the guest starts, the program ends with exit status 75. Memory
 /// that cannot be pooled needs its full size in the budget, and `coldpool status` gives the reason.
 #[derive(clap::Args)]
@@ -160,7 +160,7 @@ fn gains_privileges(program: &OsStr) -> Option<bool> {
 }
 
 /// Returns `None` for a script, and for a program that cannot be found or read.
-fn is_statically_linked(program: &OsStr) -> Option<bool> {
+pub fn is_statically_linked(program: &OsStr) -> Option<bool> {
     let file = File::open(which::which(program).ok()?).ok()?;
     let executable = ElfStream::<AnyEndian, _>::open_stream(file).ok()?;
     Some(executable.segments().iter().all(|segment| segment.p_type != elf::abi::PT_INTERP))

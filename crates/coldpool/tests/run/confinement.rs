@@ -90,7 +90,7 @@ fn known_issue_descriptors_lead_out_of_a_chroot_if_a_filter_precedes_run() -> Re
 }
 
 #[test]
-fn known_issue_a_seccomp_allowlist_ends_the_program() -> Result<()> {
+fn known_issue_a_seccomp_allowlist_for_all_threads_ends_the_program() -> Result<()> {
     let pool = Pool::start(256 * MIB)?;
     let mut program = Program::spawn(&pool, VM_NAME, &[])?;
     program.execute_all("install_allowlist; map_private; dontneed 0 16; fill; verify 0 16")?;

@@ -2,9 +2,11 @@
 
 mod address_holes;
 mod admission;
+mod allowlists;
 mod confinement;
 mod core_dumps;
 mod deadlocks;
+mod doctor;
 mod exit_helper;
 mod forking;
 mod guest_state;

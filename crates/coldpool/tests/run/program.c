@@ -147,6 +147,7 @@ static void survive_sigbus(int number) {
 #include "host_process.h"
 #include "plain_memory.h"
 #include "shared_memory.h"
+#include "allowlists.h"
 
 static int execute_command(char *line) {
     char name[32], text[256] = "";
@@ -288,6 +289,11 @@ static int execute_command(char *line) {
     COMMAND("lock_robust_mutex", create_robust_mutex(start) < 0 ? -1 : lock_mutex(start));
     COMMAND("recover_robust_mutex", recover_robust_mutex(start));
     COMMAND("grow", (memory = mremap(memory, size, 2 * size, MREMAP_MAYMOVE)) == MAP_FAILED ? -1 : 0);
+    COMMAND("confine_thread", confine_thread(text));
+    COMMAND("fill_randomly", fill_randomly(start, length, value));
+    COMMAND("add_slot", add_slot(start, length, value));
+    COMMAND("map_device_file", map_device_file());
+    COMMAND("check_resident", check_resident(start, length));
     COMMAND("map_backend", map_backend(text));
     COMMAND("export", export_backend(text));
     COMMAND("verify_peer", verify_peer(start));
