@@ -21,6 +21,18 @@ A thread of the service samples the status every idle threshold, between 1 and 1
 
 The stall of the host is the mean over its VMs, since a sum over 300 says nothing about one. The prediction leaves 1/32 of the budget unused, twice the watermark at which reclaims begin.
 
+## Check
+
+`coldpool-sim day --seed 4242 --vms 16x128MiB --threshold 2s --start 13h --length 90m --warm-up 70m --overcommit 0.8` with real pages, at `d9b4388`, and then the same with the predicted VMs added.
+One run each, on a machine with a load average of 70. The budget is 2,560 MiB, and the kernel's figure includes the disk.
+
+| VMs | Guests, of the budget | Required at the peak, by the service | Highest by the kernel, after the warm-up | On disk | Predicted room |
+|--:|--:|--:|--:|---|--:|
+| 16 | 0.80 | 1,330 MiB | 1,332 MiB | Nothing | 13 VMs |
+| 29 | 1.45 | 2,467 MiB | 2,538 MiB | At most 2 MiB in the last half hour | 0 |
+
+All 29 VMs started with every page in RAM, which sent up to 86 MiB to the disk. That had returned before the day's peak at 14h, except for 2 MiB.
+
 ## Limits
 
 The new VMs are assumed to behave like the present ones. A host with plenty of room reclaims less than a full one, so its prediction errs on the low side.
