@@ -13,6 +13,8 @@ const DEFAULT_MAX_STALL: f64 = 0.02;
 const CAPACITY_THRESHOLDS: f64 = 9.0;
 /// The level falls no lower, so that a wake-up or a shortage stops probing for a limited time.
 const MIN_LEVEL: f64 = -0.5;
+/// Above this level, the bucket also pays for reviews.
+const MIN_SPARE_LEVEL: f64 = 0.4;
 /// The break-even times of a full and of an empty bucket, in thresholds.
 const BREAK_EVEN_THRESHOLDS: (f64, f64) = (0.5, 64.0);
 /// The backoffs remember debt down to this level, which takes as long to repay as a rare job's period.
@@ -137,6 +139,11 @@ impl StallBudget {
 
     pub(crate) fn has_tokens(&self) -> bool {
         self.level > 0.0
+    }
+
+    /// Whether the VM can afford probes that only shorten the time until it finds cold pages.
+    pub(crate) fn has_spare_tokens(&self) -> bool {
+        self.level > MIN_SPARE_LEVEL
     }
 
     /// Delays the next probe for one that is expected to cause `fault_count` faults and `run_count` moves.

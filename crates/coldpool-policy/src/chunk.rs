@@ -6,6 +6,7 @@ use std::time::Duration;
 use crate::CHUNK_PAGES;
 use crate::page_set::PageSet;
 use crate::run_sample::RunSample;
+use crate::stripe::BlockStates;
 use crate::touch_meter::TouchMeter;
 
 /// Consecutive touches after which the guest seems to read the staged pages in order.
@@ -86,7 +87,7 @@ pub struct Chunk {
     pub needs_long_probe: bool,
     /// Set from a probe of [`ProbeKind::Runs`] until the probe that follows it.
     pub run_sample: Option<RunSample>,
-    /// When the latest sample was staged.
+    /// When the latest sample or review began.
     pub sample_time: Option<Duration>,
     /// Consecutive evictions whose pages did not compress.
     pub incompressible_count: u8,
@@ -95,6 +96,9 @@ pub struct Chunk {
     /// A touch has contradicted `meter`.
     pub is_rate_outdated: bool,
     pub meter: TouchMeter,
+    pub blocks: BlockStates,
+    /// A run has just proved cold, and the one beside it may have been busy for the last time during its sample.
+    pub needs_review: bool,
     /// The touches per second that the stripe counts for this chunk: zero unless it is split.
     pub split_touch_rate: f64,
     /// The pages that the stripe counts as in use.

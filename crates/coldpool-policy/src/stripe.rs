@@ -3,12 +3,15 @@
 mod measuring;
 mod probing;
 mod returns;
+mod reviewing;
 mod shortage;
 
 use std::ops::{DerefMut, Range};
 use std::time::Duration;
 
 pub use self::returns::ReturnCounts;
+pub(crate) use self::reviewing::BlockStates;
+use self::reviewing::ReviewSchedule;
 use self::shortage::ShortageClock;
 pub use self::shortage::{Candidates, Hand};
 use crate::CHUNK_PAGES;
@@ -48,9 +51,12 @@ pub struct Stripe<H> {
     /// Chunks with staged pages, by the time from which those count as idle.
     victims: DeadlineTree,
     clock: ShortageClock,
+    reviews: ReviewSchedule,
     /// As of the latest visit, so that a fault does not need the VM's budget.
     periods: Periods,
     relevant_touch_rate: f32,
+    /// When a rate probe last ended far sooner than it would at that rate.
+    busy_time: Option<Duration>,
     split_touch_rate: f64,
     used_count: usize,
 }
@@ -66,6 +72,8 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
             probes: DeadlineTree::new(chunk_count),
             victims: DeadlineTree::new(chunk_count),
             clock: ShortageClock::new(chunk_count),
+            reviews: ReviewSchedule::default(),
+            busy_time: None,
             periods: Periods::new(idle_threshold, Duration::ZERO),
             relevant_touch_rate: Objective { idle_threshold, max_stall: None, vcpu_count: 1.0 }
                 .get_relevant_touch_rate(),
@@ -122,6 +130,9 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
             }
             Phase::Probing(ProbeKind::Rate { scale }) => {
                 let delay = delay / u32::from(*scale);
+                if chunk.meter.is_outdated(delay, self.relevant_touch_rate) {
+                    self.busy_time = Some(now);
+                }
                 return self.record_measured_touch(index, delay, now);
             }
             Phase::Probing(_) => {
@@ -135,6 +146,7 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
             Phase::Waiting | Phase::Evicting => {}
         }
         let (offsets, tick) = (self.chunks[index].extend_sequence(offset), self.periods.get_tick(now));
+        self.chunks[index].blocks.record_touch(&offsets, delay, self.periods.threshold);
         self.update_histories(index, offsets.clone(), |history| {
             history.with_level(history.get_level() + level_step).with_tick(tick)
         });
@@ -154,6 +166,9 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
     /// Records that evicted `pages` of one chunk are in RAM again, for a fault or ahead of one.
     pub fn record_restored_pages(&mut self, pages: Range<usize>, now: Duration) {
         let (periods, tick) = (self.periods, self.periods.get_tick(now));
+        let (index, offset) = (pages.start / CHUNK_PAGES, pages.start % CHUNK_PAGES);
+        let is_early = periods.is_early_return(self.get_history(index, offset), tick);
+        self.chunks[index].blocks.record_return(&(offset..offset + pages.len()), is_early);
         self.update_histories(0, pages.clone(), |history| {
             history.with_level(if periods.is_early_return(history, tick) {
                 history.get_level() + 1

@@ -57,8 +57,8 @@ impl TouchMeter {
     }
 
     /// Whether the chunk may be far busier than it seems. A rate probe lasts longer, and so suffers less from waits.
-    pub fn is_doubtful(&self) -> bool {
-        self.is_single_sample || self.get_rate() >= MIN_DOUBTFUL_RATE
+    pub fn is_doubtful(&self, doubts_single_sample: bool) -> bool {
+        self.is_single_sample && doubts_single_sample || self.get_rate() >= MIN_DOUBTFUL_RATE
     }
 
     pub fn begin_verification(&mut self) {

@@ -15,6 +15,8 @@ use crate::touch_meter::{MEASURED_TOUCH_COUNT, TouchMeter};
 /// A rate probe stages this many runs, each of up to [`RATE_RUN_PAGES`] pages.
 const RATE_RUN_COUNT: usize = 8;
 const RATE_RUN_PAGES: usize = 4;
+/// One in this many rates of a single sample is verified, and all of them once a rate probe has found a busy chunk.
+const VERIFICATION_STRIDE: u16 = 8;
 /// The measurements of a split chunk may cost this share of its TLB misses.
 const MEASUREMENT_SHARE: f64 = 0.1;
 /// Without tokens, nothing else is a reason for a whole probe.
@@ -72,6 +74,14 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
         (chunk.is_rate_outdated, chunk.whole_probe_time) = (false, Some(now));
         self.begin_probe(index, ProbeKind::Whole, view, now);
         Some(Action::StageWhole)
+    }
+
+    /// Whether the touch rate of the huge page at `index` must be verified before its pages are probed.
+    pub(super) fn needs_verification(&self, index: usize, now: Duration) -> bool {
+        let is_recently_busy = self.busy_time.is_some_and(|time| now < time + self.periods.threshold);
+        self.chunks[index]
+            .meter
+            .is_doubtful(is_recently_busy || hash_visit(index, now).is_multiple_of(VERIFICATION_STRIDE))
     }
 
     /// Splits the huge page at `index`, and verifies its touch rate.

@@ -7,9 +7,8 @@ use super::Stripe;
 use crate::CHUNK_PAGES;
 use crate::budget::StallBudget;
 use crate::chunk::{Action, ChunkView, Mapping, Phase, ProbeKind};
-use crate::history::MAX_LEVEL;
 use crate::page_set::PageSet;
-use crate::run_sample::RunSample;
+use crate::run_sample::{BLOCK_PAGES, RunSample};
 use crate::stall::{COLLAPSE_COST, SPLIT_COST};
 use crate::touch_meter::TouchMeter;
 
@@ -44,6 +43,7 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
             Phase::Probing(kind) => self.finish_probe(index, kind, view, budget, now),
             _ => self.plan_probe(index, view, budget, now),
         };
+        self.schedule_review(index, budget, now);
         let is_split = match (action, view.mapping) {
             (Some(Action::StagePages(_)), Mapping::Huge) => {
                 budget.charge_huge_page_operation(now, SPLIT_COST);
@@ -91,14 +91,8 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
         // Staged pages are left from an eviction that failed, unless they are incompressible.
         let has_leftovers = !view.staged.is_empty() && chunk.phase == Phase::Waiting;
         let run_sample = chunk.run_sample.take();
-        if let Some(sample) = run_sample {
-            let (pages, tick) = (sample.infer_hot_pages(&view.resident), self.periods.get_tick(now));
-            self.update_histories(
-                index,
-                pages.iter().filter(|offset| view.resident.contains(*offset)),
-                |history| history.with_level(MAX_LEVEL).with_tick(tick),
-            );
-        }
+        let idle_pages =
+            run_sample.map(|sample| self.evaluate_run_sample(index, &sample, view, now)).unwrap_or_default();
         let unproved_count = view.resident.len() - self.count_proved_pages(index, view);
         if let Some(action) = self.plan_collapse(index, view, unproved_count, budget, now) {
             return Some(action);
@@ -107,14 +101,22 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
             self.waiting.set_deadline(index, Some(now + threshold.mul_f64(draw_jitter(index, now))));
             return None;
         }
+        if may_measure
+            && let Some(sample) = self.select_review_sample(index, view, budget, now)
+            && (view.mapping != Mapping::Huge || self.should_split(index, CHUNK_PAGES as f64 / 2.0, budget))
+        {
+            let action = self.begin_run_sample(index, sample, view, budget, now);
+            self.record_review(index, now);
+            return Some(action);
+        }
         let is_sample = view.resident.len() - unproved_count > CHUNK_PAGES - MIN_COLD_PAGES;
         let (pages, delay) = if is_sample {
             self.select_sample(index, view, now)
         } else {
             self.select_due_pages(index, view, now)
         };
-        let get_probability = |offset| TOUCH_PROBABILITIES[usize::from(self.get_level(index, offset) > 0)];
-        let touch_count: f64 = pages.iter().map(get_probability).sum();
+        let touch_count =
+            self.estimate_touch_count(index, pages.iter().filter(|offset| !idle_pages.contains(*offset)));
         let cold_count =
             (pages.len() as f64 - touch_count) * if is_sample { SAMPLE_STRIDE as f64 / 2.0 } else { 1.0 };
         let should_probe = match view.mapping {
@@ -130,33 +132,44 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
             self.waiting.set_deadline(index, Some(time.min(whole_probe_time)));
             return None;
         }
-        if view.mapping == Mapping::Huge
-            && may_measure
-            && !is_sample
-            && self.chunks[index].meter.is_doubtful()
-        {
+        if view.mapping == Mapping::Huge && may_measure && !is_sample && self.needs_verification(index, now) {
             return Some(self.begin_rate_probe(index, view, budget, now));
         }
-        if !is_sample
-            && run_sample.is_none()
-            && !has_leftovers
-            && let Some(sample) =
-                RunSample::select(&pages, |block| hash_visit(index * CHUNK_PAGES + block, now))
-        {
-            let pages = sample.get_pages();
-            budget.pace_probe(now, pages.iter().map(get_probability).sum(), pages.len());
-            self.begin_probe(index, ProbeKind::Runs, view, now);
-            self.chunks[index].run_sample = Some(sample);
-            self.stamp_pages(index, &pages, now);
-            return Some(Action::StagePages(pages));
-        }
-        budget.pace_probe(now, touch_count, pages.iterate_runs().count());
         if is_sample {
             self.chunks[index].sample_time = Some(now);
         }
+        if (!is_sample || self.chunks[index].blocks.is_mostly_busy())
+            && run_sample.is_none()
+            && !has_leftovers
+            && let Some(sample) =
+                RunSample::select(if is_sample { &view.resident } else { &pages }, hash_blocks(index, now))
+        {
+            return Some(self.begin_run_sample(index, sample, view, budget, now));
+        }
+        budget.pace_probe(now, touch_count, pages.iterate_runs().count());
         self.begin_probe(index, if is_sample { ProbeKind::Sample } else { ProbeKind::Pages }, view, now);
         self.stamp_pages(index, &pages, now);
         Some(Action::StagePages(pages))
+    }
+
+    fn begin_run_sample(
+        &mut self,
+        index: usize,
+        sample: RunSample,
+        view: &ChunkView,
+        budget: &mut StallBudget,
+        now: Duration,
+    ) -> Action {
+        let pages = sample.get_pages();
+        budget.pace_probe(now, self.estimate_touch_count(index, pages.iter()), pages.len());
+        self.begin_probe(index, ProbeKind::Runs, view, now);
+        self.chunks[index].run_sample = Some(sample);
+        self.stamp_pages(index, &pages, now);
+        Action::StagePages(pages)
+    }
+
+    fn estimate_touch_count(&self, index: usize, offsets: impl Iterator<Item = usize>) -> f64 {
+        offsets.map(|offset| TOUCH_PROBABILITIES[usize::from(self.get_level(index, offset) > 0)]).sum()
     }
 
     pub(super) fn begin_probe(&mut self, index: usize, kind: ProbeKind, view: &ChunkView, now: Duration) {
@@ -164,9 +177,9 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
         let is_in_use = kind == ProbeKind::Sample
             || kind == ProbeKind::Whole && 2 * self.count_proved_pages(index, view) > view.resident.len();
         let chunk = &mut self.chunks[index];
-        chunk.needs_long_probe = is_in_use;
+        chunk.needs_long_probe = is_in_use && !chunk.blocks.is_mostly_busy();
         (chunk.phase, chunk.stage_time, chunk.sequence) = (Phase::Probing(kind), now, 0..0);
-        chunk.run_sample = None;
+        (chunk.run_sample, chunk.needs_review) = (None, false);
         self.waiting.set_deadline(index, None);
         self.probes.set_deadline(
             index,
@@ -219,6 +232,8 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
         }
         (!view.staged.is_empty()).then(|| {
             self.chunks[index].phase = Phase::Evicting;
+            self.chunks[index].needs_review =
+                view.staged.iterate_runs().any(|run| run.len() >= BLOCK_PAGES / 2);
             self.waiting.set_deadline(index, None);
             Action::Evict
         })
@@ -288,6 +303,10 @@ pub(super) fn hash_visit(index: usize, now: Duration) -> u16 {
     let key = (index as u64) << 32 ^ now.as_secs() ^ u64::from(now.subsec_micros()) << 12;
     let product = key.wrapping_mul(MULTIPLIER);
     ((product ^ product >> 32).wrapping_mul(MULTIPLIER) >> 48) as u16
+}
+
+pub(super) fn hash_blocks(index: usize, now: Duration) -> impl Fn(usize) -> u16 {
+    move |block| hash_visit(index * CHUNK_PAGES + block, now)
 }
 
 /// A factor between 0.5 and 1.5, which keeps the chunks from staying in step with each other or with a periodic job.

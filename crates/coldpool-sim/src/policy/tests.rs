@@ -35,9 +35,14 @@ fn create_vm(gib: f64, has_huge_pages: bool) -> SimulatedVm {
 
 /// A tick that reads the hot pages in random order, each `page_rate` times per second but at least once.
 fn create_step(page_rate: f64, is_hot: impl Fn(u32) -> bool) -> Step {
-    let mut scattered_pages: Vec<_> = ALL_PAGES.filter(|page| is_hot(*page)).collect();
+    create_sized_step(PAGE_COUNT, page_rate, is_hot)
+}
+
+fn create_sized_step(page_count: usize, page_rate: f64, is_hot: impl Fn(u32) -> bool) -> Step {
+    let pages = 0..u32::try_from(page_count).unwrap();
+    let mut scattered_pages: Vec<_> = pages.clone().filter(|page| is_hot(*page)).collect();
     scattered_pages.shuffle(&mut SmallRng::seed_from_u64(1));
-    let page_rates = ALL_PAGES.map(|page| if is_hot(page) { page_rate } else { 0.0 }).collect();
+    let page_rates = pages.map(|page| if is_hot(page) { page_rate } else { 0.0 }).collect();
     Step { page_rates: Some(page_rates), ..convert_tick(&Tick { scattered_pages, ..Tick::default() }) }
 }
 
@@ -119,6 +124,54 @@ fn a_working_set_that_moves_is_followed() {
         for hot_index in 0..3 {
             run_thresholds(&mut vm, &create_step(0.1, |page| (page + 200) / 700 % 3 == hot_index), 20);
             assert!(vm.evicted_count * 100 >= PAGE_COUNT * 60, "{hot_index}: {}", vm.evicted_count);
+        }
+    }
+}
+
+/// Cold runs of exactly one chunk, at every alignment.
+fn is_hot_unaligned(page: u32) -> bool {
+    page % 853 < 341
+}
+
+/// Returns the share of the cold pages that have left three thresholds after the hot pages have changed. The guest has
+/// one vCPU.
+fn measure_following(
+    (chunk_count, tick_count): (usize, u32),
+    has_huge_pages: bool,
+    layouts: [fn(u32) -> bool; 2],
+) -> f64 {
+    let mut settings = create_settings(1.0, has_huge_pages);
+    settings.objective.vcpu_count = 1.0;
+    let page_count = chunk_count * CHUNK_PAGES;
+    let mut vm = SimulatedVm::new(page_count, settings);
+    let [first_step, second_step] = layouts.map(|is_hot| create_sized_step(page_count, 0.001, is_hot));
+    (0..tick_count).for_each(|_| vm.run_step(&first_step));
+    run_thresholds(&mut vm, &second_step, 3);
+    vm.evicted_count as f64 / (page_count - second_step.accesses.len()) as f64
+}
+
+#[test]
+fn a_run_that_turns_cold_at_any_time_is_evicted_within_three_thresholds() {
+    let small_cases = (1..4 * TICKS_PER_THRESHOLD).map(|tick_count| (20, tick_count));
+    for case in small_cases.chain([(1280, 0), (1280, 36), (1280, 60)]) {
+        for has_huge_pages in [false, true] {
+            let share = measure_following(case, has_huge_pages, [|_| true, is_hot_unaligned]);
+            assert!(share >= 0.95, "{share} for {case:?}, has_huge_pages: {has_huge_pages}");
+        }
+    }
+}
+
+/// The refaults of a much larger move empty the bucket.
+#[test]
+fn a_working_set_that_moves_into_evicted_pages_is_followed_within_three_thresholds() {
+    for case in [(40, 96), (256, 72), (256, 96), (256, 112)] {
+        for has_huge_pages in [false, true] {
+            let share = measure_following(
+                case,
+                has_huge_pages,
+                [is_hot_unaligned, |page| is_hot_unaligned(page + 341)],
+            );
+            assert!(share >= 0.9, "{share} for {case:?}, has_huge_pages: {has_huge_pages}");
         }
     }
 }
