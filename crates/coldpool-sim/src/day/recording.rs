@@ -61,7 +61,12 @@ pub fn record_day(scenario: &Scenario, pool: Option<&Pool>) -> Result<Recording>
     let specs =
         Vec::from_iter(guests.iter().enumerate().map(|(index, guest)| scenario.create_vm_spec(index, guest)));
     let mut vms = Vms::start(&specs, pool, schedule.tick_duration * TICKS_PER_THRESHOLD)?;
+    // A large VM takes many thresholds to fill, and the oracle counts every page as accessed when the day begins.
+    // A host that spills must evict meanwhile.
+    let paused_pool = pool.filter(|pool| pool.service.spec.spill_directory.is_none());
+    paused_pool.map(|pool| pool.set_eviction_mode("off")).transpose()?;
     vms.execute::<()>(&VmCommand::Fill)?;
+    paused_pool.map(|pool| pool.set_eviction_mode("on")).transpose()?;
     let (pids, vm_pids) = (list_child_pids()?, vms.get_pids());
     let (start, interval) = (Instant::now(), schedule.tick_duration * scenario.ticks_per_sample);
     let sample_times =

@@ -120,6 +120,14 @@ pub struct Pool {
 }
 
 impl Pool {
+    /// Runs `coldpool mode MODE`.
+    pub fn set_eviction_mode(&self, mode: &str) -> Result<()> {
+        let (program, directory) =
+            (self.service.launcher.program.as_os_str(), self.service.get_runtime_directory());
+        run_program(&[program, "mode".as_ref(), mode.as_ref(), "--runtime-dir".as_ref(), directory.as_ref()])
+            .map(drop)
+    }
+
     /// Evicts all memory of `vms`, through `coldpool evict` or the C API.
     pub fn evict_vms(&self, vms: &mut Vms) -> Result<()> {
         if self.library_path.is_some() {

@@ -69,9 +69,12 @@ impl ReplayReport {
 pub fn replay_trace(memory: &CheckedMemory, model: &GuestModel, schedule: &Schedule) -> Result<ReplayReport> {
     let start = Instant::now();
     thread::scope(|scope| {
-        let spawn_vcpu = |_| {
+        let spawn_vcpu = |index: u32| {
+            // Without an offset, all vCPUs of the host would fault at the same instants.
+            let phase = (f64::from(index) + (model.seed % 1000) as f64 / 1e3) / f64::from(model.vcpu_count);
+            let offset = BATCH_INTERVAL.min(schedule.tick_duration).mul_f64(phase);
             let (sender, receiver) = crossbeam_channel::bounded(QUEUE_TICKS);
-            (sender, scope.spawn(move || run_vcpu(memory, &receiver, schedule, start)))
+            (sender, scope.spawn(move || run_vcpu(memory, &receiver, schedule, start, offset)))
         };
         let (senders, vcpus): (Vec<_>, Vec<_>) = (0..model.vcpu_count).map(spawn_vcpu).unzip();
         for tick in schedule.create_trace(model) {
@@ -104,6 +107,7 @@ fn run_vcpu(
     ticks: &Receiver<Tick>,
     schedule: &Schedule,
     start: Instant,
+    offset: Duration,
 ) -> Result<ReplayReport> {
     let Schedule { first_tick, tick_count, tick_duration, .. } = *schedule;
     let batch_count = u32::try_from(tick_duration.as_nanos().div_ceil(BATCH_INTERVAL.as_nanos()))?;
@@ -124,8 +128,9 @@ fn run_vcpu(
             if access_count == 0 {
                 continue;
             }
-            let due_time =
-                tick_duration * (tick.index - first_tick) + tick_duration * batch_index / batch_count;
+            let due_time = offset
+                + tick_duration * (tick.index - first_tick)
+                + tick_duration * batch_index / batch_count;
             thread::sleep(due_time.saturating_sub(start.elapsed()));
             let batch_start = start.elapsed();
             if batch_start >= tick_duration * tick_count {
