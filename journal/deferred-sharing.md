@@ -50,7 +50,9 @@ A pin that lasts 30 s, such as a registered io_uring buffer, fails the export. T
 ## Cost
 
 Without the restore, on one core of a loaded machine with Linux 7.3, in three runs: 0.77 to 0.90 s per GiB in huge pages, 0.80 to 1.16 s in 4 KiB pages, and 5 ms per untouched GiB.
-Each such VM has four more descriptors. The peak is one chunk above the guest's size.
+Each such VM has four more descriptors.
+
+One run under KVM in the emulated Debian 13 host converted an evicted guest of 160 MiB while its two vCPUs rewrote their pages. It verified 417,792 pages without an error. No committed check repeats that.
 
 ## Not built
 
