@@ -240,11 +240,6 @@ impl Yielder {
     /// A yield that lasts longer than this went to a CPU-bound thread rather than to a fault.
     const LONG_YIELD: Duration = Duration::from_millis(1);
 
-    /// For work that a fault waits for.
-    pub fn disabled() -> Self {
-        Self { next_yield: Instant::now() + Duration::from_secs(u32::MAX.into()) }
-    }
-
     /// Call between steps of work, with no lock held.
     pub fn yield_if_due(&mut self) {
         let start = Instant::now();

@@ -38,13 +38,10 @@ pub fn evict_clean_parts(
     parts: &[Addresses],
     candidates: Candidates,
 ) -> Vec<usize> {
-    let mut yielder = if loader.as_ref().is_none_or(|it| it.is_yielding()) {
-        Yielder::default()
-    } else {
-        Yielder::disabled()
-    };
+    // A reader waits for a worker whose loader does not yield. Handing its lock to a thread that sleeps would stall both.
+    let mut yielder = loader.as_ref().is_none_or(|loader| loader.is_yielding()).then(Yielder::default);
     let stage_part =
-        |part: &Addresses| shared.run_step(&mut yielder, |state| stage_candidates(state, part, candidates));
+        |part: &Addresses| run_step(shared, &mut yielder, |state| stage_candidates(state, part, candidates));
     let staged_parts: Vec<_> = parts.iter().map(stage_part).filter(|pages| !pages.is_empty()).collect();
     // A scan after staging spares `check_references` one under the lock.
     if staged_parts.is_empty() || shared.check_direct_io().is_err() {
@@ -58,15 +55,26 @@ pub fn evict_clean_parts(
     let mut evicted_pages = Vec::new();
     let group_length = loader.get_pages().len();
     for group in staged_parts.iter().flat_map(|pages| pages.chunks(group_length)) {
-        let mut pages = shared.run_step(&mut yielder, |state| state.shards[group[0]].plan_comparison(group));
+        let mut pages = run_step(shared, &mut yielder, |state| state.shards[group[0]].plan_comparison(group));
         loader.load_pages(&mut pages);
-        shared.run_step(&mut yielder, |ClientState { core, shards, .. }| {
+        run_step(shared, &mut yielder, |ClientState { core, shards, .. }| {
             let dropped_pages = shards[group[0]]
                 .finish_comparison(group, &pages, loader.get_pages(), || core.may_drop_clean_page());
             evicted_pages.extend(dropped_pages);
         });
     }
     evicted_pages
+}
+
+fn run_step<T>(
+    shared: &Shared,
+    yielder: &mut Option<Yielder>,
+    step: impl FnOnce(&mut ClientState) -> T,
+) -> T {
+    match yielder {
+        Some(yielder) => shared.run_step(yielder, step),
+        None => step(&mut shared.lock_with_spinning()),
+    }
 }
 
 /// Returns the staged pages of `part` that have a stored copy and can be freed one by one.
