@@ -40,9 +40,9 @@ Each entry records one design decision: the problem, every option with its numbe
 | [Parallel faults](parallel-faults.md) | Plan under the lock, load without it, and map only pages whose state is unchanged. Its `Pager` is **replaced** by [modules](client-modules.md) |
 | [Yielding to faults](yielding-to-faults.md) | Background work yields its core to faults |
 | [Prefetching](prefetching.md) | A fault restores the run that sampled runs predict, and a repeated wake-up its working set |
-| [Readahead](readahead.md) | Sequential faults start readahead |
+| [Readahead](readahead.md) | Sequential faults start readahead. **Replaced** by [prefetching](prefetching.md) |
 | [The first touch of a huge page](first-touch-of-huge-pages.md) | The kernel populates the chunk in a short bypass, since the collapses of all VMs take turns |
-| [Wake-up prefetching](wake-up-prefetching.md) | A burst of clustered faults prefetches the window around each |
+| [Wake-up prefetching](wake-up-prefetching.md) | A burst of clustered faults prefetches the window around each. **Replaced** by [prefetching](prefetching.md) |
 | [Kept references](kept-references.md) | A page that returns for a read keeps its stored copy, and leaves again by a comparison |
 | [Mapped zero pages](zero-pages.md) | The shared zero page is charged while it is mapped, and unmapped again soon |
 | [Behaving like plain memory during registration and release](plain-memory-semantics.md) | A region behaves like plain memory during its registration and release |

@@ -3,4 +3,83 @@
 ## Problem
 
 In the [full-host job](where-the-time-goes.md), waking up and reading took 12 times their limits. Three mechanisms overlapped: [readahead](readahead.md) after four sequential faults,
-[windows of 64 pages](wake-up-prefetching.md) around clustered faults, and two detectors of a [read-only pass](kept-references.md). All restored on other threads, so each guess cost two handoffs on cores that had none to spare.
+[windows of 64 pages](wake-up-prefetching.md) around clustered faults, and two detectors of a [read-only pass](kept-references.md). All restored on other threads, so each guess cost two handoffs
+on cores that had none to spare. None knew whether its guesses were right, and a page that left again was decoded a second time.
+
+## Design
+
+The client never sees the use of a prefetched page. So each predictor leaves a sample of its guesses absent, and counts the faults on them.
+
+| Predictor | Guess | Sample | Who restores |
+|---|---|---|---|
+| Run lengths | A restore ends at 1, 2, 3, 4, 6, 8, 12 ... 512 pages of a run. It skips the ends that 60% of runs get beyond, or 90% in a shortage | Some runs stop at every end | The fault's worker, up to 32 pages in one `UFFDIO_COPY`. Readahead workers take the rest, and a sliding window beyond 512 |
+| Dense blocks | The 32 pages around a fault, during a wake-up | One block in 16 | The fault's worker |
+| Working set | The pages that faults restored in two wake-ups. A fault on one queues up to eight chunks | 16 pages per wake-up. Below 70%, the set is learned again | Readahead workers |
+
+`heuristics/tests.rs` runs all of it in simulated time.
+
+## What each predictor gains
+
+Faults of a Debian guest of 1 GiB, recorded without prefetching and replayed against the heuristics, with steps that take no time. The guest was fully evicted before each request.
+A burst is 2,000 requests with new random keys, and a scan reads 312 MiB of files through the page cache. Cells are faults, and pages restored per page used.
+
+| | Burst, 7,359 pages | Scan, 83,444 pages | Runs of 16 pages, faults per run |
+|---|---|---|--:|
+| No prefetching | 7,359, 1.00 | 83,444, 1.00 | 16 |
+| The window of 64 pages at its third fault, as before | 3,179, **6.47** | 5,027, 1.27 | |
+| The fixed ends of runs | 7,306, 1.00 | 37,669, 1.12 | 8.0 |
+| With learned run lengths | 6,799, 1.03 | 16,719, 1.14 | 1.2 |
+| With dense blocks, one in 24 sampled | 6,799, 1.03 | 9,744, 1.22 | 1.2 |
+| With the working set, in the third request | 5,209, 1.09 | 803, 1.18 | |
+
+The third scan repeats the first one's trace; two real scans shared 99% of their pages, and two bursts 36%. The thresholds were chosen on these traces.
+Filling blocks from 35% or 25% of use instead of 45% leaves 7,921 or 7,329 faults of the scan, at 1.27. Following descending runs too gained nothing.
+
+**The trade-off is the first burst.** The windows of `62eadae` halve its faults on idle cores, and bring back 6.5 times what it uses. Memory is the purpose of the pool, so they are gone.
+
+A wrong guess costs its decoding and its memory until the policy finds it cold. After runs of 256 pages, scattered faults waste at most 12 MiB until the estimates follow, and a stale working set is replayed once.
+The pages of a predicted write keep no stored copy, so a wrong one is compressed again.
+
+## The full host, in small
+
+16 VMs of 256 MiB on four shared cores of a loaded machine, with an overcommit of 1.25, which leaves each VM about the headroom that it has among 300. Single runs; the first read had 32 VMs at 1.4.
+At full size, the clients had taken 70 µs per page in the wake-up and 87 in the read.
+
+| Phase | Change | Client µs per restored page | Decodes per restored page |
+|---|---|--:|--:|
+| Wake | Runs restored by the fault's worker: 1.25 faults per run, and no page in vain | 16 | 1.0 |
+| Read | Evicting behind a scan once memory is short | 62 | 1.9, and 238,000 faults on the disk |
+| | Evicting once the scan has taken more than is left | 31 | 1.8 |
+| | A worker that does not yield, and a reader that waits for it | 21 | 1.1 |
+
+Waiting for the shortage was too late: by then the VM had sent records to the disk, and publication had the buffers that the copies needed.
+
+## Evicting behind a reader
+
+A page that is decoded for a pass or for such a scan is also copied into a cache of 3 to 9 MiB, by its segment and index. The eviction still moves the page first and compares every byte, but takes the copy instead of decoding.
+The cache is only an optimization, so a miss decodes again. In a pass over 2 GiB, 92% of the pages had a copy; the others came before the pass was detected.
+
+A keyed hash would need no cache, but only a comparison of the bytes may decide that a page is unchanged.
+
+## Huge pages
+
+Medians of 128 chunks on Linux 7.3, on a loaded machine:
+
+| Way to restore 2 MiB | µs |
+|---|--:|
+| `UFFDIO_COPY`, then `MADV_COLLAPSE` | 810 to 1,160, and 1,310 to 6,920 |
+| Fill a new huge page, and move it | 170, and 2 |
+| Replace resident base pages: stage them, fill a huge page, free the page table, move, free them | 610 to 760 |
+
+A chunk that left as a huge page has no page table, and takes the second way from Linux 7.2 on: ahead of a sequence of 8 MiB that is no pass, or if the working set has seven eighths of it.
+
+**A chunk that has had a base page is still collapsed.** The kernel splits a huge page that is moved onto a page table, even an empty one, and only `MADV_DONTNEED` on guest RAM frees that table. That call waits until another thread
+has read its event, while the caller must hold the lock that keeps faults out of the chunk. The kernel then discards whatever is mapped there by that time, so an unseen `mmap` could lose new data. That is too much risk for 0.7 ms per collapse.
+
+## Wrong guesses
+
+- **"Copies make the second decode go away."** Only 21% of the pages found theirs. The evicting worker yielded its core every 60 µs, fell behind, and the readers overwrote the cache.
+- **"Any block can be filled, and only empty ones need sampling."** Among scattered cold pages no block was a sample, so filling never stopped. A synthetic day lost its saving: 5,400 refaults restored 55,000 pages.
+- **"A VM without its full allowance is short of memory."** Releasing a segment raises the demand for a moment, so a VM on an empty host lost pages behind its own scan.
+- **"A fault in a window continues its sequence."** A guest's write took over the window of a pass, whose pages then came back without their stored copies.
+- **"A bypassed chunk gets written."** A migration's destination only reads most of them, and 126 MiB of zero pages counted as resident. The end of a bypass now looks for them.
