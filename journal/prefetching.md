@@ -83,3 +83,47 @@ has read its event, while the caller must hold the lock that keeps faults out of
 - **"A VM without its full allowance is short of memory."** Releasing a segment raises the demand for a moment, so a VM on an empty host lost pages behind its own scan.
 - **"A fault in a window continues its sequence."** A guest's write took over the window of a pass, whose pages then came back without their stored copies.
 - **"A bypassed chunk gets written."** A migration's destination only reads most of them, and 126 MiB of zero pages counted as resident. The end of a bypass now looks for them.
+
+## A repeated request
+
+`coldpool-sim wake-up` with real pages, a VM of 1 GiB and the C interface. **No idle machine was available**: these are single runs on eight cores that other jobs shared.
+
+| Run, pages | Plain, ms | First, ms | Later, ms | Later / plain | Growth / touched |
+|--:|--:|--:|--:|--:|--:|
+| 4 | 18.4 | 330 | 297 | 16 | 1.01 |
+| 256 | 9.9 | 167 | 126 | 13 | 1.02 |
+
+On four quieter cores, runs of 4 took 786 ms with 6,679 faults at first, and 272 ms with 1,049 faults later.
+
+**Twice the time of plain memory is out of reach.** Plain memory takes 0.4 to 0.8 µs per page here, about what the kernel needs to allocate one. The new tenth of each request is 655 runs of 4 pages, which nothing predicts.
+At the 50 to 120 µs that each took, they alone cost 1.8 to 3.5 times the whole request.
+
+With eight busy threads on four cores and a VM of 256 MiB, in two alternating runs, prefetching was faster than none, except for one first request:
+
+| Run, pages | None: first, later, ms | Prefetching |
+|--:|---|---|
+| 4 | 216, 744; 512, 461 | 282, 84; 179, 227 |
+| 256 | 454, 425; 953, 233 | 49, 73; 82, 83 |
+
+## Real guests
+
+Emulated Debian guests of 1 GiB were evicted and settled before each of three bursts and three scans, in turn. Both releases ran at once on a loaded machine, so the times are rough.
+
+| | Unpooled, s | 0.3.0, s | Now, s | 0.3.0: MiB restored | Now |
+|---|--:|---|---|---|---|
+| Burst | 0.5 | 1.6, 3.9, 2.3 | 1.8, 3.0, 4.1 | 207, 105, 213 | 75, 34, 30 |
+| Scan | 13 | 19.7, 22.8, 16.6 | 18.3, 27.6, 19.7 | 281, 402, 437 | 289, 367, 381 |
+
+**The third scan was not replayed**: it had 10,166 faults, like the first. A chunk remembers only the previous wake-up that touched it, and here a burst came between two scans. The emulated guest also faults so slowly that one scan
+probably counts as several wake-ups. A longer memory would learn the scan, but then replay it for each burst, which shares its files.
+
+One such guest with 826 MiB evicted migrated in 8.6 s, against 6.8 s for an unpooled one, in one run each on four loaded cores. The source grew by 25 MiB, and took 11.9 CPU-seconds against 0.8.
+Eight migrations of a busy guest between full hosts left no differing page.
+
+## What stands in the way
+
+- **A pass reads 0.6 GiB/s on four cores**, from the fast tier, and they are 40% idle. A profile puts about 3 µs per page under the VM's lock: two moves with their TLB flushes, the comparison, and freeing. That caps any number of cores near 1.3 GiB/s.
+  The next step is to move compared pages into the worker's buffer and decode into them again, which saves freeing, allocating and zeroing. The worker's holds no longer hand the lock to a sleeping thread; the machine was too noisy to measure that.
+- **Short runs are installed one call at a time under that lock**, so a replay does not scale beyond a few cores.
+- **Alternating workloads need several working sets**, or a replay that stops when its own samples stay unused.
+- The records of the working set take 0.01% of the memory in which faults occur, and are not counted against the allowance.
