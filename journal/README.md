@@ -36,6 +36,7 @@ Each entry records one design decision: the problem, every option with its numbe
 |---|---|
 | [Staging by `UFFDIO_MOVE`](staging-by-move.md) | A page leaves its region by `UFFDIO_MOVE`, since write protection loses device writes |
 | [Direct I/O that `UFFDIO_MOVE` cannot see](direct-io.md) | A VM whose direct I/O does not pin pages evicts nothing |
+| [What one fault costs the client](fault-cost.md) | Cold caches, not system calls. Bursts, LTO and rarer reports save an eighth; shards gain nothing yet |
 | [The client's modules and shards](client-modules.md) | Modules without import cycles, a core without I/O, and a check of the real locks. Several shards are optional |
 | [Parallel faults](parallel-faults.md) | Plan under the lock, load without it, and map only pages whose state is unchanged. Its `Pager` is **replaced** by [modules](client-modules.md) |
 | [Yielding to faults](yielding-to-faults.md) | Background work yields its core to faults |

@@ -32,7 +32,9 @@ waves of 1 GiB. The run ended at its timeout of 1,000 s. It shared six cores wit
 In another run, 0.3.0 took eight times as long per GiB at 80 GiB as at 8, and stopped there. No wave was refused now, and the VM ended with 344 segments.
 After a rollback, 0.3.0 refused its connection but kept its allowance of 15,981 MiB charged, and the VM read its pages correctly. It rejoined the new service in 2 s.
 
-Registering, splitting and releasing a region still visit each of its chunks.
+Since `87ce9fd`, a VM whose first region exceeds 8 GiB has stripes of 8 GiB even with one shard. They share a userfaultfd, so the region stays one mapping. A split or a merge then copies one stripe's
+tables, and a release or a discard takes the lock once per stripe. Two holds still grow with the size: registering populated memory, and `munmap` of a region, which is a single call under the lock.
+A large region that follows a small first one is not striped either.
 
 ## The fault path
 
@@ -52,11 +54,11 @@ The CPU time includes the guest's threads. The step from 0.3.0 includes the new 
 | 4 shards | 17,700 | 45 | 29,600 | 89 |
 
 Four shards cost no more CPU time, and gained nothing: six busy cores are the limit before the lock is. The ranges overlap (30,400 to 43,600 against 26,100 to 39,900).
-So **the default is one shard**. Stripes also split the region's mapping, and a raw `mremap` cannot move several mappings with userfaultfds at once.
-To decide again, compare the benchmark's row [`restore`](../docs/benchmarks.md#restoring-one-vm) with and without `COLDPOOL_SHARDS=4` on 16 or more idle cores. Each fault still takes the core's lock once, and there are at most four fault workers per shard.
+So **the default is one shard**, also after [a measurement on idle cores](fault-cost.md#sixteen-threads-of-one-vm). Stripes also split the region's mapping, and a raw `mremap` cannot move
+several mappings with userfaultfds at once.
 
-With four shards, 24 of 25 tests of `promises` and 404 of 407 of `kernel` passed. Three of the four failures also occurred with one shard; the other, `spilling_skips_damaged_staged_pages`,
-assumes one staging area. In `run`, six tests of `remapping` fail because their raw `mremap` gets `EFAULT`, and three more that make such calls did not finish.
+With four shards, that made nine tests of `remapping` fail or hang. None of the hangs was the client's: after the `EFAULT`, the test waited for an event or an abort that only a successful call causes.
+Those tests now ask for one shard. `spilling_skips_damaged_staged_pages` assumes one staging area. CI runs `promises` with one shard and with four.
 
 ## Checking the real locks
 

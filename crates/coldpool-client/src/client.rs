@@ -41,8 +41,8 @@ use crate::runtime::worker_counts::WorkerKind;
 use crate::runtime::workers::spawn_worker;
 
 /// The number of userfaultfds, each with a lock of its own, among which a VM's memory is divided. The default is 1:
-/// more let faults be mapped in parallel, but gained nothing on six busy cores, and split the region's mapping. Try 4
-/// for a VM with 16 or more vCPUs on idle cores. `journal/client-modules.md` has the measurements.
+/// more let faults be mapped in parallel, but have gained nothing so far, and split the region's mapping. Try 4 for a VM
+/// with 16 or more vCPUs on idle cores. `journal/fault-cost.md` has the measurements.
 const SHARD_COUNT_VARIABLE: &str = "COLDPOOL_SHARDS";
 /// A longer idle threshold is treated as this one.
 const MAX_IDLE_THRESHOLD: Duration = Duration::from_secs(365 * 24 * 3600);

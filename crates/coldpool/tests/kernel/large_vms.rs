@@ -226,6 +226,9 @@ fn vm_of_several_stripes_keeps_its_pages_through_a_split_a_merge_and_the_release
         let guest = Guest::new(&create_vm_spec(1, 3 * STRIPE_BYTES / PAGE_SIZE))?;
         let vm = LocalVm::attach(create_options(&host.service.get_socket_path(DOMAIN)), guest)?;
         let region = vm.get_region();
+        assert!(
+            list_userfaultfd_mappings()?.contains(&region) || std::env::var_os("COLDPOOL_SHARDS").is_some()
+        );
         let get_pages_around = |stripe_index: usize| {
             let boundary = (region.start + MIB).next_multiple_of(STRIPE_BYTES) + stripe_index * STRIPE_BYTES;
             let index = (boundary - region.start) / PAGE_SIZE;
