@@ -16,6 +16,7 @@ A host's limit on pids bounds its VMs. Under `coldpool run`, release 0.3.0 added
 | A single-threaded program prepares 7 heaps of the C library instead of 28, and workers no longer call `malloc` to get one | | 21 |
 
 That leaves the exit helper, the keeper, the supervisor, the control thread and one fault worker. Workers that follow a VM's load come on top, also while it starts.
+`many-vms --vm-count 300`, on 4 loaded cores, counted 5 and 6 (8 in another run, whose polling caught the heaps' threads), and the VMs rejoined a restarted service in 0.3 s. 3,000 VMs were not run.
 
 | Rejected | Why |
 |---|---|
