@@ -429,7 +429,7 @@ Reading the validation of batches and relocations, the parallel restore, the rec
 ### Tests that became weaker
 
 Of the tests of 0.3.0, 80 names were gone at `9de2702`. Most were renamed, or left with their behaviour: the clients before 0.3.0, the encoder of filtered blocks and the earlier idle policy.
-The test of the encoders' declared memory had been removed too, and `e0bd719` restored it. None of the following has been restored.
+The test of the encoders' declared memory had been removed too, and `e0bd719` restored it. `c038570` restored those of the full pool, the back-out, the estimate and the end of publication.
 
 | Test | What it no longer catches |
 |---|---|

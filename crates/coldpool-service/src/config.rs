@@ -56,7 +56,7 @@ pub struct Config {
     pub spill: Option<SpillConfig>,
     /// Caps the service's CPU use. The default, one per core, assumes that a storm should drain quickly.
     pub encoder_thread_count: NonZeroUsize,
-    /// Age at which a segment is encoded again, densely, unless 2.5 idle thresholds of its VM are shorter. The default
+    /// Age at which a segment is encoded again, densely, unless its VM has a short idle threshold. The default
     /// assumes memory that stays cold for hours.
     pub settle_after: Duration,
     pub eviction_mode: EvictionMode,

@@ -151,6 +151,22 @@ fn pages_settle_after_two_and_a_half_idle_thresholds_of_their_vm_or_after_settle
 }
 
 #[test]
+fn settle_after_above_its_default_holds_at_the_default_idle_threshold() {
+    let mut host = Host::new(1, HOST_VM_COUNT);
+    host.config.settle_after = Duration::from_secs(3600);
+    host.kill_service();
+    host.start_service();
+    start_empty_vms(&mut host, 1);
+    host.vms[0].policy.idle_threshold_ms = Some(120_000);
+    host.update_vm(0, Vm::send_report);
+    evict_new_pages(&mut host, 0, 100);
+    for (seconds, dense_page_count) in [(3500, 0), (200, 100)] {
+        host.run_for(Duration::from_secs(seconds));
+        assert_eq!(count_dense_pages(&host.vms[0]), dense_page_count);
+    }
+}
+
+#[test]
 fn lasting_shortage_settles_segments_early_and_a_brief_one_does_not() {
     let mut host = Host::new(1, 3);
     host.config.settle_after = Duration::from_secs(3600);

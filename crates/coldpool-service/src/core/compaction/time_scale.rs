@@ -41,9 +41,13 @@ impl TimeScale {
         }
     }
 
-    /// The age at which pages move to the dense tier.
+    /// The age at which pages move to the dense tier. A `settle_after` above the default holds at the reference threshold.
     pub fn get_settle_age(self) -> Duration {
-        let age = self.idle_threshold.map(|threshold| threshold.mul_f64(SETTLE_AGE_THRESHOLDS));
+        let threshold_count =
+            self.settle_after.div_duration_f64(REFERENCE_THRESHOLD).max(SETTLE_AGE_THRESHOLDS);
+        let get_age =
+            |threshold: Duration| Duration::try_from_secs_f64(threshold.as_secs_f64() * threshold_count).ok();
+        let age = self.idle_threshold.and_then(get_age);
         self.settle_after.min(age.map_or(Duration::MAX, |age| age.max(MIN_SCALED_DURATION)))
     }
 
