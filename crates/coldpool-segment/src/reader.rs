@@ -166,6 +166,13 @@ pub fn read_page_sizes(source: &(impl SegmentSource + ?Sized), header: &Header) 
     })
 }
 
+/// Page `index` of the segment that `header` was read from.
+struct StoredPage<'a, S: ?Sized> {
+    source: &'a S,
+    header: &'a Header,
+    index: PageIndex,
+}
+
 /// Decodes pages of either format into buffers that are allocated once, and caches the most recent ones.
 pub struct PageReader {
     blocks: BlockReader,
@@ -192,7 +199,7 @@ impl PageReader {
         index: PageIndex,
     ) -> Result<&Page, ReadError> {
         match header.get_format() {
-            SegmentFormat::Blocks => self.blocks.read_page(source, header, index),
+            SegmentFormat::Blocks => self.blocks.read_page(StoredPage { source, header, index }),
             SegmentFormat::Records => self.read_reference(source, header, Reference::Segment(index)),
         }
     }
@@ -214,7 +221,7 @@ impl PageReader {
         header: &Header,
         index: PageIndex,
     ) -> Result<Record<'_>, ReadError> {
-        self.records.read_record(source, header, index)
+        self.records.read_record(StoredPage { source, header, index })
     }
 
     /// Returns the block of page `index` in a segment of version 1. It matches its checksum, and is not decoded.
@@ -224,7 +231,7 @@ impl PageReader {
         header: &Header,
         index: PageIndex,
     ) -> Result<EncodedPage<'_>, ReadError> {
-        self.blocks.read_encoded_page(source, header, index)
+        self.blocks.read_encoded_page(StoredPage { source, header, index })
     }
 
     /// The number of records and base pages that this reader has decoded in segments of version 2.

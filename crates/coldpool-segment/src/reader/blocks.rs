@@ -4,12 +4,9 @@ use std::io;
 
 use coldpool_linux::mapping::MappedArray;
 
-use super::{ReadError, SegmentSource, get_base, read_value};
+use super::{ReadError, SegmentSource, StoredPage, get_base, read_value};
 use crate::codec::{BlockLayout, Reference, apply_delta};
-use crate::{
-    BaseLocation, BlockDecoder, BlockEntry, Encoding, Header, MAX_BLOCK_PAGES, PAGE_SIZE, Page, PageIndex,
-    SegmentId,
-};
+use crate::{BaseLocation, BlockDecoder, BlockEntry, Encoding, MAX_BLOCK_PAGES, PAGE_SIZE, Page, SegmentId};
 
 /// A page in the form in which its segment stores it. Equal values decode to equal pages.
 #[derive(Clone, Copy, Debug)]
@@ -62,15 +59,11 @@ impl BlockReader {
         })
     }
 
-    /// Returns page `index` of the segment that `header` was read from.
     pub fn read_page(
         &mut self,
-        source: &(impl SegmentSource + ?Sized),
-        header: &Header,
-        index: PageIndex,
+        stored @ StoredPage { source, index, .. }: StoredPage<'_, impl SegmentSource + ?Sized>,
     ) -> Result<&Page, ReadError> {
-        let (block, index_in_block) =
-            fetch_block(&mut self.cached_block, &mut self.encoded, source, header, index)?;
+        let (block, index_in_block) = fetch_block(&mut self.cached_block, &mut self.encoded, stored)?;
         let reference = block.layout.references[index_in_block];
         let [buffer, page] = self.base_buffers.as_chunks_mut().0 else {
             unreachable!("two pages were mapped")
@@ -104,12 +97,9 @@ impl BlockReader {
     /// Like [`Self::read_page`], but decodes nothing. It verifies the checksums of the block and of any base page.
     pub fn read_encoded_page(
         &mut self,
-        source: &(impl SegmentSource + ?Sized),
-        header: &Header,
-        index: PageIndex,
+        stored @ StoredPage { source, .. }: StoredPage<'_, impl SegmentSource + ?Sized>,
     ) -> Result<EncodedPage<'_>, ReadError> {
-        let (block, index_in_block) =
-            fetch_block(&mut self.cached_block, &mut self.encoded, source, header, index)?;
+        let (block, index_in_block) = fetch_block(&mut self.cached_block, &mut self.encoded, stored)?;
         let reference = block.layout.references[index_in_block];
         if let Some(location) = reference.get_location() {
             get_base(source, location)?
@@ -129,9 +119,7 @@ impl BlockReader {
 fn fetch_block<'a>(
     cache: &'a mut Option<CachedBlock>,
     buffer: &mut [u8],
-    source: &(impl SegmentSource + ?Sized),
-    header: &Header,
-    index: PageIndex,
+    StoredPage { source, header, index }: StoredPage<'_, impl SegmentSource + ?Sized>,
 ) -> Result<(&'a mut CachedBlock, usize), ReadError> {
     if index.to_usize() >= header.get_index_count() {
         return Err(ReadError::MissingPage(index));

@@ -6,7 +6,7 @@ use arrayvec::ArrayVec;
 use coldpool_linux::mapping::MappedArray;
 
 use super::fetching::{RecordBuffer, RecordFetcher};
-use super::{ReadError, SegmentSource, get_base};
+use super::{ReadError, SegmentSource, StoredPage, get_base};
 use crate::codec::Decompressor;
 use crate::dense::PayloadDecoder;
 use crate::fast::decode_fast_record;
@@ -98,9 +98,7 @@ impl RecordReader {
 
     pub fn read_record(
         &mut self,
-        source: &(impl SegmentSource + ?Sized),
-        header: &Header,
-        index: PageIndex,
+        StoredPage { source, header, index }: StoredPage<'_, impl SegmentSource + ?Sized>,
     ) -> Result<Record<'_>, ReadError> {
         self.fetcher.record_access(header, index);
         self.fetcher.fetch_record(source, header, index, &mut self.record_buffers[0])
