@@ -92,6 +92,7 @@ Each entry records one design decision: the problem, every option with its numbe
 | [The index at a terabyte](index-table.md) | The fingerprint index has its own table of 32-bit locations |
 | [When and what to compact](compaction-policy.md) | Segments are rewritten by their share of garbage. Its single queue is **replaced** by [two lanes](compaction-lanes.md) |
 | [Two lanes of compaction](compaction-lanes.md) | Settling has its own queue, borrows unused headroom, and yields to evictions |
+| [Compaction under churn and on a full host](churn-compaction.md) | Settling and garbage follow the idle threshold, each published page pays for one encoding, and a full host extends the reserve |
 | [Equal pages of an isolated VM](equal-pages.md) | A search before the rounds finds them, without an index |
 | [The event loop in a storm](event-loop-in-storms.md) | The loop's cost per batch left the cores idle; what was moved off it, and what remains |
 | [The speed of compaction](compaction-speed.md) | What limited a round of blocks on an idle host |
