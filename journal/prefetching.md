@@ -54,6 +54,8 @@ At full size, the clients had taken 70 µs per page in the wake-up and 87 in the
 
 Waiting for the shortage was too late: by then the VM had sent records to the disk, and publication had the buffers that the copies needed.
 
+With 24 VMs at 1.33 on the same cores, in one run each, `995ff74` woke in 3.2 s against 10.6 s for release 0.3.0, and read in 7.4 s against 16.5 s. The clients took 10.6 and 25.9 CPU-seconds, against 32 and 55.
+
 ## Evicting behind a reader
 
 A page that is decoded for a pass or for such a scan is also copied into a cache of 3 to 9 MiB, by its segment and index. The eviction still moves the page first and compares every byte, but takes the copy instead of decoding.
