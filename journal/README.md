@@ -58,7 +58,8 @@ Each entry records one design decision: the problem, every option with its numbe
 
 | Entry | Outcome |
 |---|---|
-| [One reclaim policy](reclaim-policy.md) | Per-page history and one stall objective, with the gain of each rule in simulation. On processes it evicts more than 0.3.0, and saves less at the peak |
+| [One reclaim policy](reclaim-policy.md) | Per-page history and one stall objective, with the gain of each rule in simulation |
+| [The saving at the peak](peak-saving.md) | Where the bytes of a day go. A VM within its objective saves what the oracle does; for the others, the cost of a fault decides |
 | [Finding cold pages](idle-detection.md) | Staging is the probe for idleness. The tracker of 0.3.0 is **replaced** by [the reclaim policy](reclaim-policy.md) |
 | [A full host](full-host.md) | One order of reclaim. Records go to disk in place of pages that would return, which ends the collapse after a wake-up |
 | [Memory pressure](memory-pressure.md) | A VM at its allowance compresses before it spills. Its choice of victims is **replaced** by [one order of reclaim](full-host.md) and [equal shares](fairness.md) |

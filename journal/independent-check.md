@@ -435,10 +435,10 @@ The test of the encoders' declared memory had been removed too, and `e0bd719` re
 |---|---|
 | The model of a page, replaced in `d298ce0` | It covered every interleaving; each new scenario draws 300 schedules. The model has no corrupt segment, and validates with code of its own |
 | `every_seeded_bug_violates_its_property`, removed | A model that can no longer fail. CI ran its 19 bugs, and does not run `tools/check-planted-bugs`. A skipped checksum and a fault that is dropped on a retry have no plant |
-| The 37 removed tests of the earlier idle policy | A run that turns cold had to lose 95% of its pages within three thresholds, at any phase and in up to 1,280 chunks. Now 93% of the pages that are cold from the start must leave within five, in 32 chunks, and a moved working set has 20 |
+| The 37 removed tests of the earlier idle policy | A run that turns cold had to lose 95% of its pages within three thresholds, at any phase and in up to 1,280 chunks. Now 93% of the pages that are cold from the start must leave within five, in 32 chunks, and a moved working set has 20. **Restored** for the run in `ef6b6eb`; a moved working set must lose 90% within three, in up to 256 chunks |
 | `publication_stops_before_segments_and_minimums_fill_the_budget` | Up to three early refusals, each followed by an operator's `compact`; so a host that settles only on request passes. It discards 44% of the pages instead of 38% to free a quarter of the bytes |
 | `start_overcommitted_host` of the back-out tests | It compacts first, so its tests do not back out of a full host that has fast records |
-| `memory_that_is_scanned_periodically_stops_being_evicted` | A late first eviction, because it now waits for that. Its lower bound of 100% follows from the wait |
+| `memory_that_is_scanned_periodically_stops_being_evicted` | A late first eviction, because it now waits for that. Its lower bound of 100% follows from the wait. **Restored** in `3178ba5` |
 | The properties of filtered blocks | They decode five fixed blocks instead of random pages, and the test of the difference limit is gone. A client still receives such blocks after a rollback, and validates them |
 | `a_client_without_the_encoding_needs_no_base` | It checks the matcher, and no longer the segment |
 | `compaction_of_a_full_pool_returns_its_reservations_and_goes_on` | A reservation that is returned late. The reserve was checked 5 s after the load; since `eadadda` and two later changes, the pool has up to 60 s more to become idle |

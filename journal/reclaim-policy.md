@@ -138,10 +138,8 @@ Figures are the peak and the mean on the tuning seeds, at the time of the trial.
 
 ## What stands in the way
 
-1. **Settle in the VM's time.** Settle a VM's pages at `min(settle_after, 2.5 T)`; its reports have T. The day above shows the gain. Then separate garbage from kept copies:
-   `expire_kept_pages` drops a chunk's copies only after 8 T without a refault in it, which a busy chunk never has. Drop those of pages above level 0 instead. Last, charge each eviction to the bucket.
-2. **Touch rates are too low on a busy host.** The huge-page guest above had about 3,800 touches/s per chunk, and splitting all of them needed estimates below 400. The likely causes are a
-   vCPU that is descheduled during one of the four samples, and the first sample, which is staged together with others. Neither was traced. Try five samples, censored at the fourth shortest, and add both effects to the simulator.
+1. **The bytes** and
+2. **the touch rates on a busy host** are the subject of [a later entry](peak-saving.md).
 3. **Wire the hands.** [Done](full-host.md).
 4. **Large periodic jobs** meet the objective on average, but their worst 12 T cost three times as much. Nothing can delay a refault.
 5. The count of KVM's vCPUs has not run under KVM, and the costs of EPT refaults and TLB flushes are guesses.
