@@ -5,7 +5,7 @@
 //! | Garbage | The service's compaction, and the release of sparse segments | Always |
 //! | Clean pages of a scan or of readahead | The control thread | At once |
 //! | The oldest resident pages | The publisher | After [`GRANT_DELAY`], unless they would return |
-//! | The coldest records | The spill thread | In place of those pages, or once they give too little |
+//! | The coldest records | The spill thread | In place of those pages, or once they give nothing |
 //! | Any clean pages | The control thread | Once the two before are late |
 //! | Raw pages | The spill thread | Last; see [`super::spilling`] |
 
@@ -205,8 +205,7 @@ impl Core {
             && self.records.get_retry_time().is_none_or(|time| time <= self.get_time())
     }
 
-    /// Whether records should leave RAM now: in place of resident pages, before raw ones, beside a compression that is too
-    /// slow, or for another VM.
+    /// Whether records should leave RAM now: in place of resident pages, before raw ones, or for another VM.
     pub(super) fn get_record_demand(&self, is_connected: bool) -> Option<RecordDemand> {
         let is_due = !is_connected || self.shortage.due_time.is_some_and(|time| time <= self.get_time());
         let has_cheaper_source = self.shortage.has_streamed_pages && self.needs_clean_eviction();
@@ -216,12 +215,13 @@ impl Core {
                 && (self.refaults.is_waking_up() || self.refaults.has_displaced_pages());
         let is_preferred =
             self.get_shortfall() > 0 && is_due && !has_cheaper_source && has_displacing_segments;
-        if self.should_spill(is_connected) && !self.refaults.is_waking_up() {
+        if self.is_compression_outgrown() && !is_preferred && self.account.get_reclaim_shortfall() == 0 {
+            // Per second of the spill thread, records would free a tenth of what raw pages do.
+            None
+        } else if self.should_spill(is_connected) && !self.refaults.is_waking_up() {
             Some(RecordDemand::Cold)
         } else if is_preferred || self.should_spill(is_connected) {
             Some(self.refaults.get_record_demand())
-        } else if self.shortage.is_growth_limited(self.get_time()) {
-            Some(RecordDemand::Cold)
         } else {
             self.account.needs_idle_records().then_some(RecordDemand::Idle)
         }

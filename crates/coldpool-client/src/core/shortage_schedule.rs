@@ -4,6 +4,8 @@ use std::time::{Duration, Instant};
 
 use super::spill_schedule::{COMPRESSION_TIMEOUT, SERVICE_TIMEOUT};
 
+pub const GROWTH_TIMEOUT: Duration = Duration::from_millis(500);
+
 #[derive(Default)]
 pub struct ShortageSchedule {
     /// When the present shortfall stops waiting for a grant.
@@ -27,10 +29,10 @@ impl ShortageSchedule {
         self.delayed_growth_times = Some((series.map_or(now, |(start_time, _)| start_time), now));
     }
 
-    /// Whether the guest has grown faster than memory was freed for [`COMPRESSION_TIMEOUT`], and still does.
+    /// Whether the guest has grown faster than memory was freed for [`GROWTH_TIMEOUT`], and still does.
     pub fn is_growth_limited(&self, now: Instant) -> bool {
         self.delayed_growth_times.is_some_and(|(start_time, time)| {
-            start_time + COMPRESSION_TIMEOUT <= time && now < time + SERVICE_TIMEOUT
+            start_time + GROWTH_TIMEOUT <= time && now < time + SERVICE_TIMEOUT
         })
     }
 

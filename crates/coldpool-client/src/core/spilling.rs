@@ -16,6 +16,7 @@ const SPILL_AHEAD_BYTES: usize = 2 * SPILL_BATCH_PAGES * PAGE_SIZE;
 const MIN_DIRTY_PAGES: usize = 256;
 /// A write of this size has twice the throughput of a usual batch.
 pub const LARGE_BATCH_PAGES: usize = 256;
+const MIN_OUTGROWING_BYTES: usize = 2 << 30;
 pub const UNSPILL_BATCH_PAGES: usize = 64;
 /// A shorter search says nothing about the share of pinned pages.
 const MIN_SCARCE_STEP_COUNT: usize = 4;
@@ -114,17 +115,25 @@ impl Core {
             && counts.charged - counts.kept - counts.zero_mapped >= MIN_DIRTY_PAGES
             && !self.spill.can_compress()
             && self.is_under_pressure();
-        (is_short && !self.needs_clean_eviction() || has_refaults)
+        let is_outgrown = self.is_compression_outgrown() && account.get_free_bytes() < 2 * reserve_bytes;
+        (is_short && !self.needs_clean_eviction() || has_refaults || is_outgrown)
             && !self.pin_reserve.is_owner_running(self.waiters.get_faults())
             && account.count_free_slots() > 0
             && self.spill.may_search(now)
+    }
+
+    /// Whether a large guest has been waiting for compression at each first touch. Raw pages free three times as much per
+    /// second, so they go to the disk beside it. A small guest soon reaches its size.
+    pub(super) fn is_compression_outgrown(&self) -> bool {
+        self.shortage.is_growth_limited(self.get_time())
+            && self.account.get_footprint().region_bytes >= MIN_OUTGROWING_BYTES
     }
 
     /// Whether the disk is what keeps memory free for a large, growing VM. The guest would undo more of a larger write
     /// for a reclaim, and an admission waits for the spill thread's next task.
     pub fn should_write_large_batches(&self) -> bool {
         let allowance = &self.account.allowance;
-        !self.spill.can_compress()
+        (!self.spill.can_compress() || self.is_compression_outgrown())
             && self.account.get_fault_reserve() >= 4 * LARGE_BATCH_PAGES * PAGE_SIZE
             && allowance.get_reclaim_kind().is_none()
             && !allowance.has_pending_region()

@@ -109,10 +109,9 @@ impl Core {
     /// The free allowance that faults leave to the next request while compression is what frees memory. Without it,
     /// each batch would be as small as the publication margin, and their segments would use up the descriptors.
     pub(super) fn get_request_reserve(&self) -> usize {
-        if !self.spill.is_compressing(self.get_time())
-            || !self.can_spill()
-            || self.limits.may_use_request_reserve
-        {
+        let is_compressing = self.spill.is_compressing(self.get_time())
+            || self.spill.can_compress() && self.is_compression_outgrown();
+        if !is_compressing || !self.can_spill() || self.limits.may_use_request_reserve {
             return 0;
         }
         (self.account.get_low_watermark() / 2)

@@ -8,6 +8,7 @@ use crate::allowance::{ReclaimKind, SegmentUsage};
 use crate::core::reservations::HUGE_PAGE_TIMEOUT;
 use crate::core::segment_refaults::RecordDemand;
 use crate::core::shortage::GRANT_DELAY;
+use crate::core::shortage_schedule::GROWTH_TIMEOUT;
 use crate::core::{ReclaimConditions, ReclaimStep};
 
 const RESIDENT_COUNT: usize = 32768;
@@ -170,13 +171,17 @@ fn reclaim_of_idle_records_takes_no_page_and_no_segment_that_is_read() {
 }
 
 #[test]
-fn records_join_compression_once_it_has_limited_the_growth_for_a_second() {
-    let mut vm = create_short_vm();
-    for step in 1..=10 {
-        assert!(vm.core.reserve_huge_page().is_err());
-        let (action, demand) = plan_after(&mut vm, COMPRESSION_TIMEOUT / 8, CONNECTED);
-        assert!(matches!(action, Some(ReclaimStep::Compress { .. })));
-        assert_eq!(demand, (step > 8).then_some(RecordDemand::Cold));
+fn raw_pages_join_a_compression_that_limits_the_growth_of_a_large_guest() {
+    for (region_bytes, expected_task) in [(512 << 20, None), (2 << 30, Some(SpillTask::WriteBatch))] {
+        let mut vm = create_short_vm();
+        vm.guest.usage.set_gauge(Gauge::RegionBytes, region_bytes);
+        vm.leave_free_bytes(1 << 20);
+        vm.add_spill_space();
+        for _ in 0..=4 {
+            assert_eq!(vm.plan_spill_task(true), None);
+            assert!(vm.core.reserve_huge_page().is_err());
+            vm.advance_time(GROWTH_TIMEOUT / 4);
+        }
+        assert_eq!(vm.plan_spill_task(true), expected_task);
     }
-    assert!(is_compression(plan_after(&mut vm, SERVICE_TIMEOUT, CONNECTED)));
 }
