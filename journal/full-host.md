@@ -39,6 +39,19 @@ Prefetching stops in a shortage, and only a scan's clean pages leave before comp
 | Hot sets of 68% of the budget beside compressible cold pages | 1,480,000 accesses/s; 1,280,000 beside incompressible ones |
 | Seven quiet VMs beside one that thrashes, grows or is incompressible, or while two boot | No fault in any quiet VM |
 
+### Growth
+
+Three threads of one VM write 3 GiB beyond its allowance, in huge pages. The aim is a quarter of the rate without a limit, **which is reached only on a slow day**:
+that control depends on whether the hypervisor has the memory mapped already. Rates are in MiB/s.
+
+| Build | Compressible | Incompressible | Control |
+|---|--:|--:|--:|
+| Compression, and records to disk beside it (`5bb70cc`), reserved cores | 218, 163 | 530, 650 | 741, 2,471 |
+| Raw pages beside compression instead, shared cores and disk | 229, 285 | 522 | 1,119 |
+| And faults leave the next batch its memory although pages are spilled | 461, 481, 414 | 352 | 1,562 |
+
+Half of the compressible pages then go to the disk raw, so this needs a VM of 2 GiB that has waited for 500 ms.
+
 ## Wrong guesses
 
 - **A count of victims per chunk shows which returns are early.** A scattered pass over clean pages then spilled 7 MiB. Each page's history has a bit for it now.
@@ -51,5 +64,6 @@ Prefetching stops in a shortage, and only a scan's clean pages leave before comp
 
 1. **300 VMs on 32 cores were not measured.** Filling and evicting 75 GiB, eight VMs at a time, outlasted the 240 s that each run was given. Allow 400 s per mode.
 2. One VM compresses at about 420 MiB/s on eight cores. A batch of 16 MiB takes 25 ms to write and 11 to validate and commit, and the next begins only then.
+   The spill thread likewise has one write in flight, and copies and encrypts between two. Overlapping both is the next step for growth.
 3. Once most records are on the disk, every miss reads it. A guest with Zipf accesses stalls 68% of the time. Its own cost should decide how many records stay in RAM.
 4. Scattered pages that were prefetched and stayed unused get no earlier turn than other resident pages.
