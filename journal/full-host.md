@@ -39,6 +39,9 @@ Prefetching stops in a shortage, and only a scan's clean pages leave before comp
 | Hot sets of 68% of the budget beside compressible cold pages | 1,480,000 accesses/s; 1,280,000 beside incompressible ones |
 | Seven quiet VMs beside one that thrashes, grows or is incompressible, or while two boot | No fault in any quiet VM |
 
+With 40 VMs of 256 MiB in 7.1 GiB and 2,133 accesses/s each (`8f013e9`, 8 shared cores), faults fell below 1% after 6, 16 and 16 s: service running, restarted and dead.
+That host needs 100% to 102% of its budget without garbage. Single faults of the wake-up took up to 2.2 s.
+
 ### Growth
 
 Three threads of one VM write 3 GiB beyond its allowance, in huge pages. The aim is a quarter of the rate without a limit, **which is reached only on a slow day**:
