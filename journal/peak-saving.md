@@ -47,8 +47,11 @@ With the code of `c49eca0`, on eight shared cores with Linux 7.3: `day --seed 10
 
 | Settings | Saving / oracle: p95, mean | Evicted / oracle: p95, mean | Stall, %: by the guests, by `status` | The guests' worst 30 T |
 |---|--:|--:|--:|--:|
+| The defaults | 1.05, 1.06 | 1.00, 1.00 | 24.7, 21.9 | 58.6 |
 | `--overcommit 1.4`: 112 MiB of records on disk, and no raw page | 0.93, 0.94 | 0.97, 0.97 | 14.9, 14.3 | 34.2 |
 | `--max-stall 2%` | 0.49, 0.50 | 0.47, 0.47 | 2.3, 2.0 | **3.01** |
+| The host of seed 102 instead, with the defaults | 0.81, 0.82 | 0.83, 0.82 | 12.6, 13.9 | 56.6 |
+| Its VM of 4 GiB | 0.65, 0.65 | 0.63, 0.64 | 56.6, 60.3 | 56.6 |
 
 Sixty evicted, idle VMs took 0.35 CPU-seconds in 40 s, and 0.33 with release 0.3.0 (`many-vms`). A heap that is read every 3 T stays in RAM from its third or fourth pass on, which then takes 1.1 to 1.2 times as long as on plain memory.
 
@@ -80,6 +83,9 @@ so faults came eight at a time. And a large VM was evicted while it was still be
 ## Real guests
 
 `tools/running-guests/run.py --record-accesses` now saves the RAM too, from which `coldpool-sim policy trace` computes the oracle's saving. For minutes 30 to 45 it is 42% of a guest's RAM at 5 requests/s, and 35% at 100.
+
+One pooled guest at 100 requests/s, with the policy of `ef6b6eb` and no base, took 878 to 894 MiB in minutes 15 to 20, and its control 1,194. That is 30% of its RAM, or 0.85 of the oracle's saving in that other run.
+In its first 14 minutes it saved only 18% on average, while most of its segments were in the fast tier. The median request took 6.1 ms against 6.0. Release 0.3.0 did not run beside it.
 
 ## What failed
 
