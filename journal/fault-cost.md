@@ -82,6 +82,16 @@ The target was 1.5 times the faults per second of 0.3.0. It is **not met**. On 1
 One shard keeps its four workers busy. With several, a third of the time went to polling locks. A worker that had not got the core's lock within 5 µs dropped its shard, took the core's lock,
 and waited for the shard with it, which stopped all others. `576b49d` retries in the other order instead. It could not be measured on idle cores, so **the default stays one shard**.
 
+## One later run on reserved cores
+
+`tools/full-host` ran once with all of these changes, without 0.3.0 beside it.
+
+| Load | Client CPU per fault, µs | Result |
+|---|--:|---|
+| 20,000 reads/s | | p99 of 0.47 ms from arrival, and 0.56 ms across a restart |
+| 200,000 reads/s, with 7% of steal time | 87 | p99 of 11.6 ms from arrival |
+| 16 threads of one VM, one shard | 64 | About 61,000 reads/s |
+
 ## What stands in the way
 
 - Decoding and `pread` alone are 44% of a fault, so 0.7 needs the rest to be halved. Profile-guided layout might do that, but needs a recorded profile in each build.
