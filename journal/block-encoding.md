@@ -117,3 +117,56 @@ than level 9 for three to five times the time), and zstd's block splitter gained
 
 An encoder holds 261 KiB at Fast and 749 KiB at Dense, and uses a few tens of KiB of stack. A decoder holds zstd's
 94 KiB context and a 128 KiB buffer, of which a block of 16 pages touches at most half.
+
+## Specification of format 1
+
+The group table has one entry of 14 bytes per block. An entry of zeros is a block without pages.
+
+| Offset | Bytes | Field | Value |
+|---|---|---|---|
+| 0 | 4 | `offset` | File offset of the block |
+| 4 | 4 | `length` | At most 4,096 × `page_count` |
+| 8 | 4 | `checksum` | Low 32 bits of the block's XXH3-64, with the seed `offset << 16 \| encoding << 8 \| page_count` |
+| 12 | 1 | `encoding` | |
+| 13 | 1 | `page_count` | At most `pages_per_block` |
+
+A block decodes without any other block of a segment.
+
+| Code | Name | Content |
+|---|---|---|
+| 0 | Raw | The pages |
+| 1 | Zstd | One zstd frame of the pages |
+| 2 | Filtered | One zstd frame with the main stream, then one with the hex stream unless that is empty |
+| 3 | Base-relative | [References to bases](#base-relative-blocks), then an inner block of another encoding |
+
+The main stream has one record per page: a tag byte, a parameter and a body. The last record must end both streams.
+
+| Tag | Parameter | Body |
+|---|---|---|
+| 0 | | The page |
+| 1 | | The page with absolute call targets |
+| 2 | `base`, 4 bytes | The page with self-relative pointers |
+| 3 | `distance`, 1 byte | A delta against the word at the same offset, `distance` pages earlier in the block |
+| 4 | `stride`, 1 byte | A delta against the word `stride` words earlier in the page, or zero where there is none |
+| 128, 129, 130 | As for 0, 1, 2 | As for 0, 1, 2, with packed hexadecimal strings |
+
+| Filter | Definition |
+|---|---|
+| Calls | A scan finds each byte `0xe8` that has four more bytes after it in the page, and continues after those four. If they are an integer that fits in 25 signed bits, the offset of the `0xe8` in the block is added, modulo 2²⁵. |
+| Pointers | For each aligned 32-bit word, let `d = word - (base + offset in the page)`, modulo 2³². If −4096 ≤ `d` < 4096, the word is stored as `0x9d9d8000 + d`. The filter is not used on a page that already has a word in that range. |
+| Delta | 512 one-byte codes, then up to 254 differences of 64 bits. Code 0 is the difference zero, 255 is the next unused difference, and any other `n` is the `n`-th, counted from 1. A 64-bit word is its prediction plus its difference, modulo 2⁶⁴. |
+| Hex | `0xf5, n` with `n` > 0 stands for the next `n` bytes of the hex stream, written as `2n` lowercase digits, high nibble first. `0xf5, 0` stands for `0xf5`, and any other byte for itself. The body ends after 4,096 decoded bytes. |
+
+### Base-relative blocks
+
+    inner encoding (1 byte) | base count (1 byte) | base identities (8 bytes each) | one reference per page | inner block
+
+A reference is a selector byte and, unless that is 0, the index of a base page in 3 bytes. Bases are counted from 0.
+
+| Selector | The page is |
+|---|---|
+| 0 | The next page of the inner block |
+| `2n + 1` | That page of base `n` |
+| `2n + 2` | A delta against that page of base `n`. Its record, padded with zeros, is the next page of the inner block. |
+
+The segment's list includes every base that one of its blocks names, and a reader holds those bases for as long as it holds the segment.

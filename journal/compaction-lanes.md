@@ -77,3 +77,33 @@ The tolerance now falls from 14% to 5% with the available memory, instead of at 
 A dense segment is encoded again when a copy would keep more than half of its garbage, as dead records that live ones refer to. At a tolerance of 5%, that is up to 19 encodings per dead page.
 While a VM wakes up, that work is wasted and competes with its faults, so it is put off until the VM drops less than 1/128 of its pages a second. The gain of that was not measured.
 Slow churn of dense pages with many references can still encode more than one page per page published; nothing counts that yet.
+
+## Limits on cores, memory and encoding
+
+**Compaction encodes at most one page per page published.** Settling uses that encoding. A page that needs none leaves it to the dense records that refer to dead ones; without it, they are copied together with those.
+A trust domain that has lost a fifth of its pages may encode one more per lost page, and `coldpool compact`, a retired base and clients of 0.3.0 have no such limit. `compaction.encoded_page_count` in `status --json` counts them.
+
+The times of early settling and of waking up are for an idle threshold of 120 s, and shrink with a shorter one.
+
+While VMs wake up, and drop more than 1/128 of their pages a second, their segments are not settled early, and no dense record is encoded again.
+
+| Settling | Workers | Memory |
+|---|---|---|
+| By age | A quarter | The working reserve, and unused headroom |
+| While VMs lack memory | Half | The working reserve |
+| For `coldpool compact` | All | The working reserve, and unused headroom unless VMs lack memory |
+
+- An isolated VM is settled in rounds of 512 MiB to 1 GiB of pages, or all that are due, with one worker each. If `compact` has the memory for fewer rounds than cores, a worker gets as little as 96 MiB, which costs about 1% of density. A round needs about 1 GiB of memory per GiB of pages, until its outputs are written.
+- On an overcommitted host, settling takes up to three quarters of the headroom that no VM is expected to use, and returns it 2 s after its last large round. A VM that needs the memory cancels rounds, which are repeated later.
+- While rounds wait for memory, the working reserve grows out of free memory, by an eighth of what they are about to free and up to 1/32 of the budget. It shrinks at once if a VM is blocked.
+- What a round leaves in use occupies the working reserve until it is reclaimed.
+
+Evictions precede settling:
+
+- A worker takes a step of a settling round, about 15 ms, only when no other task is queued.
+- A VM that is evicting gets its new locations 512 at a time, between its batches.
+- A VM at its limit of segments waits up to 2 s for a merge before it is refused. If that merge lacks memory, it cancels the settling rounds.
+
+- Beside free budget, an isolated VM that is near its limit gets segments too large for the working reserve. On a full host, only the VM itself [frees those](../docs/memory-pressure.md).
+
+- From 160 segments on, a VM's pages are stored again rather than shared through one more segment. Settling merges the copies. Beyond 32 GiB of evicted pages, that threshold rises by one per 256 MiB.

@@ -37,3 +37,10 @@ QEMU closes all descriptors before it runs a network script, and GLib marks them
 | Remove it at the first advice | QEMU runs network scripts before it creates RAM. |
 | Preload `/proc/PID/fd/N` | Fails after a change of uid, and once a daemonizing parent has exited. |
 | Interpose `execve`, `execv`, `execvp` and `execvpe`, and remove the entry if the new program could not open it | Chosen. It also covers an installed library after `chroot`. |
+
+## Where `run` finds the library
+
+The library is `../lib/coldpool/libcoldpool_preload.so` relative to the
+executable's directory if that exists, as in the Debian package. Otherwise it is a copy embedded in the executable, which the VMs of one user share. That is passed as an
+inherited descriptor, which a wrapper between `run` and the VMM must leave open. A child that closes it runs without the library,
+and its loader prints a warning only after a file action of `posix_spawn`.

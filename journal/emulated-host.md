@@ -105,3 +105,19 @@ A run of `77c9560` at a load average near 250 was ended after 135 of 410 tasks, 
 | Six timeouts, an eviction that ended early and a refused VM | Not traced. All passed in the second run |
 
 An earlier run had found [a defect of the client](bugs/reused-descriptor-deadlocked-a-freeze.md). The tests of a freeze now pass on 6.12.
+
+## The checks and their cost
+
+Guests have run under KVM only in an emulated host: QEMU's TCG emulates AMD SVM with nested paging, and in it Debian 13 runs Linux 6.12
+and QEMU 10.0. These commands need root and the packages in `.ci/apt-packages`, but no `/dev/kvm`. The first one to run builds the host's
+image, which takes two minutes and 1 GiB in `~/.cache/coldpool`.
+
+| Command | What it runs |
+|---|---|
+| `tools/check-kvm-guest` | A Linux guest with two vCPUs verifies and rewrites its pages through idle eviction, a dead service, precopy and postcopy from an evicted source, and a service that is killed during evictions. KVM must deliver asynchronous page faults. It takes about four minutes on one core, and is part of `.ci/run` |
+| `tools/check-microvm COLDPOOL DIRECTORY` | The same guest under the builds of Firecracker and Cloud Hypervisor in that directory: eviction, a dead service, the balloon and a snapshot |
+| `tools/check-debian-kernel [PATTERN]` | The kernel tests and a fault round, on two NUMA nodes with swap, huge pages, compaction and NUMA balancing. It fails unless the kernel's counters show each of them at work, and needs 16 idle cores. With `HOST_COUNT=6` it takes about 35 minutes on 24 |
+| `tools/emulated-host/run COMMAND` | Any command, optionally with NUMA nodes and empty disks |
+
+The guest's host has one CPU, because [the emulator has races](emulated-host.md) with more. The vCPUs and the client's threads
+therefore preempt each other, but never run at the same instant. Hardware virtualization, Intel's VMX, nested guests, vhost and VFIO are not tested.

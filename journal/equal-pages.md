@@ -38,3 +38,14 @@ and used up both of its attempts. A requested search now waits up to 4 s for the
 - During an eviction, and for 2 s after it, equal pages of different batches are stored apart.
 - If a searched segment has a dead copy of a page and a later one the live copy, a third copy moves to the dead one, and the page is stored twice.
 - A segment whose two searches were both incomplete keeps its duplicates until it is rewritten or `compact` runs.
+
+## When a search runs
+
+A domain that shares pages has an index, so a page is stored once from the start. For an isolated VM, the service keeps no index and no file. It finds equal pages within a
+batch at once, and across batches by a search: it borrows the VM's segments, compares their fingerprints, and moves each later copy to the first. That leaves garbage for a round.
+
+| A search runs | If the pages that are new since the last one are |
+|---|---|
+| 2 s after an eviction has ended | 16 MiB, and an eighth of the VM's evicted pages |
+| Before a settling round | 1/64 of them |
+| For `coldpool compact` | Any |

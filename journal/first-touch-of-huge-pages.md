@@ -65,3 +65,10 @@ With huge pages the start takes 0.17 s without the pool, so most of the differen
 - Linux 6.12, as in Debian 13, still copies and collapses: it can neither move a huge page nor split the mapping safely.
 - A probe that finds a huge page hot collapses it too, on every kernel before 7.2. If each takes the 0.44 ms of this fill, a host has about 2,300 of those per second.
 - In that shortage, a quarter to a third of the cores stay idle while over 70% of the VMs sleep. That was not traced.
+
+## Before Linux 6.17
+
+Before 6.17, a guest first touches huge pages at 1.5 GiB/s, against 11 GiB/s for plain memory
+(`coldpool-sim bench --rows first-touch` of an earlier release on 32 AMD EPYC cores, with Linux 6.18 declared as 6.12.124).
+Each such touch needs a collapse, and the kernel lets [those of all VMs take turns](first-touch-of-huge-pages.md), about 4.5 GiB/s per host.
+Before 7.2, each probe of a huge page costs more too; [the journal](kernel-bugs.md) has figures.

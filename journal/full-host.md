@@ -70,3 +70,17 @@ Half of the compressible pages then go to the disk raw, so this needs a VM of 2 
    The spill thread likewise has one write in flight, and copies and encrypts between two. Overlapping both is the next step for growth.
 3. Once most records are on the disk, every miss reads it. A guest with Zipf accesses stalls 68% of the time. Its own cost should decide how many records stay in RAM.
 4. Scattered pages that were prefetched and stayed unused get no earlier turn than other resident pages.
+
+## The rules beside the order
+
+The VM stages candidates in proportion to what it evicts, whatever its `max_stall`, and the guest takes back those that it uses. The rest are the coldest pages.
+Prefetching stops, and a first touch waits up to 250 ms for the memory of its huge page. If a VM of 2 GiB or more has so waited for 500 ms, it spills raw pages beside compressing others.
+
+A guest that wakes up keeps the pages that have just returned: while those are most of its resident memory, records go to disk instead.
+Cold records also replace each evicted page that returns within a quarter of the idle threshold, unless the disk is already being read. A scan displaces only records that were unread for 16 s.
+
+A batch that compresses by less than an eighth stays in RAM, where it can be spilled. An isolated VM treats
+its idle pages the same way. So does a VM that shares pages, if they match no stored ones and its domain's segments exceed a quarter of its guests.
+An explicit eviction stores such pages anyway, or fails if they would take the minimums of VMs that `max_overcommit` still admits.
+
+A page that is touched during its write stays in RAM. If a guest has so undone 500 ms of the writes for another VM's memory, its faults on staged pages are delayed for up to 500 ms.

@@ -447,3 +447,10 @@ The test of the encoders' declared memory had been removed too, and `e0bd719` re
 
 `4ff8321` keeps its test's checks of the content, and fixes the order of the advice and the registration. The unit tests that moved with the client's modules keep the substance of theirs.
 Tests whose domain has no `isolate_vms` now run isolated VMs, such as those of `lifecycle.rs` and `service_faults.rs`.
+
+## Method and coverage
+
+`tools/independent-check` shares no code with the scenarios, and CI does not run it. It fills a host that has the packaged settings with stand-in VMs, through the C API and under `coldpool run`.
+A seeded driver kills and pauses the service and VMs, fills and freezes the spill disk, damages spill files and runs the operator's commands. A checker then replays each VM's record against P1 to P5.
+`--self-test` shows that it reports a doctored record of each promise. It needs cgroup v1, and takes about 80 s by default.
+It does not cover the bulk workers of large VMs, QEMU, KVM, bases, quotas, upgrades, a lost ledger, corrupt segments or socket permissions. It samples memory every 50 ms, without page tables and slab, and accepts stalls of up to 5 s, or longer with a frozen disk.

@@ -54,3 +54,32 @@ An allocator calls `munmap` with its lock held, and the client's threads call `f
 for them. Either would deadlock on a mutex. A reader-writer lock fails at `fork`: the child inherits readers that
 do not exist, and taking the lock before the fork can deadlock with an allocator's own handler. So the first check is a
 binary search in a fixed array under a sequence lock, and only an overlap takes the mutex.
+
+## The effect of each call
+
+Advised memory behaves like plain memory, in its content and in which pages fault on a userfaultfd of the program. Without huge pages,
+that costs one fault for the first touch of each page.
+
+| Call on advised memory | Effect |
+|---|---|
+| `munmap`, `MAP_FIXED`, `SHM_REMAP`, `sbrk`, `brk` | The range's content is dropped. Nothing is restored. |
+| `MADV_DONTNEED`, `MADV_HUGEPAGE`, `MADV_NOHUGEPAGE`, `MADV_DONTFORK`, and advice on dumps, access patterns or paging | Passed to the kernel. The range stays pooled. |
+| `MADV_FREE` | The pages are dropped at once, unless a transfer may still write to them. |
+| `munlock`, `munlockall` | Pooled ranges stay pooled, and locked ones join the pool. |
+| `mincore` | Evicted pages count as resident. |
+| `mremap`, `mprotect`, `mlock`, `mlockall`, other advice, `free`, `realloc`, and `fork`, `_Fork` or `clone` for ranges without `MADV_DONTFORK` | The range is restored first, and pooled again if it can be. If a region then needs more than 16 MiB and the budget has no room or the service hangs, the call fails with `ENOMEM`; `free` leaks the block. While the service is down, and for up to 15 s after it returns, the call waits for that memory instead, except for `free` and in QEMU. It stops waiting once the socket has been missing, or the service has refused the program, for 15 s. |
+| `UFFDIO_REGISTER` | It waits until the whole range has [room](../docs/integration.md#postcopy-and-background-snapshots), touched or not, or fails with `ENOMEM`. The range is then restored. |
+| A DMA mapping, and `daemon` or `forkpty` for ranges without `MADV_DONTFORK` | The range is restored even beyond the budget. |
+
+The library sees only calls through the C library, including `syscall`. A program must not change advised memory by a system call
+instruction of its own, install guard regions in it through io_uring, or advise pages that hold a stack, other heap blocks, or a block of an allocator that precedes the library.
+Other advice through io_uring loses no content, but `MADV_MERGEABLE`, `MADV_UNMERGEABLE` and `MADV_DONTFORK` have no effect on the pool. To find an unseen `MADV_DOFORK`,
+a `fork` beside memory with `MADV_DONTFORK` takes about 50 ms for each resident GiB of 4 KiB pages, except in QEMU.
+Up to 1,024 ranges that differ in their properties or do not touch are pooled. Memory that an inline `mremap` moves keeps its content, but is
+restored beyond the budget and leaves the pool. The call can also fail with `EFAULT`, and the program aborts if the client cannot tell what a call did. The child of such a `fork` lacks pooled memory, and gets `SIGSEGV`. A statically linked program runs outside the pool, with a
+warning. One that is set-user-ID or set-group-ID, or has file capabilities, needs `--allow-unpooled`; to pool it, use ambient capabilities.
+
+A forked child has no thread or connection of the library, and is not charged.
+It pools its copy once it advises memory, starts a thread,
+or calls `daemon` or `setsid`. It then has its parent's settings, and is isolated if its parent is.
+`unshare` and `setns` that need a single thread still work for 1 s after `setsid`.

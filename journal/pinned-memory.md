@@ -41,3 +41,12 @@ calls fail with `ENOMEM`. It cannot survive a failed mapping, so those calls res
 nothing to restore.
 
 Only AF_XDP ran against the real interface. The other tests send the requests to `/dev/null` behind a seccomp filter that lets them succeed.
+
+## The order of the pin reserve, and pinned huge pages
+
+Threads get it in FIFO order, and vCPUs get every other turn. A transfer that pins an earlier one's buffer again overtakes the head of the queue for at most 1 s,
+or 10 s while over half of the reserve is pinned. With many transfers, one can so wait for tens of seconds, and an access for several.
+
+A pin also keeps a huge page whole, so the pages that a balloon has discarded from it stay charged until the pin ends, beside the pages that replace them.
+In a VM that cannot spill, no fault waits for the part that exceeds its size; the service grants that afterwards. The client learns of such a pin from `/sys/kernel/mm/transparent_hugepage`.
+A VM that cannot read it, as in some containers, uncharges them at once.

@@ -143,3 +143,22 @@ Figures are the peak and the mean on the tuning seeds, at the time of the trial.
 3. **Wire the hands.** [Done](full-host.md).
 4. **Large periodic jobs** meet the objective on average, but their worst 12 T cost three times as much. Nothing can delay a refault.
 5. The count of KVM's vCPUs has not run under KVM, and the costs of EPT refaults and TLB flushes are guesses.
+
+## The probes and their backoff
+
+| Probe | Stages | Finds |
+|---|---|---|
+| Whole | A 2 MiB chunk, which returns at the first touch | Cold chunks for one fault, and the touch rate of hot ones |
+| Pages | The pages whose backoff has ended | Scattered cold pages. One page in 32 goes first, and spares hot runs the other faults |
+| Sample | One in 32 pages that are in use | Runs that have turned cold. If one has, all busy runs are sampled |
+
+Each page has a level from 0 to 3. A touch in a probe or an early return raises it, and a late return resets it. The backoff
+grows with the level, from a quarter of a threshold to 8 thresholds, and up to 64 times more when the reserve is empty. So a heap that
+is read every 3 thresholds stays after its first eviction, whereas the pages that a nightly backup has read leave again at once.
+
+A page that returns for a read keeps its stored copy only if it is probed again within 2 thresholds.
+
+A huge page is split only if its cold pages are worth its TLB misses, and is collapsed again when they no longer are.
+
+An isolated VM with a spill file leaves cold pages that do not compress in the staging area. Their chunk is probed again once half of them have been
+touched. If it has other pages in RAM, it is also probed after 4 thresholds, then 8, and so on up to 256.

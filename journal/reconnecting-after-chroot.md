@@ -32,3 +32,11 @@ stays in place. That needs `CAP_SYS_ADMIN`, which QEMU has when it starts as roo
 chroot never makes the call.
 
 What remains: if the directory itself is deleted and created again, a chrooted VM cannot reconnect. It keeps its pages.
+
+## What a chrooted VM needs
+
+- After `-chroot`, the client reconnects through a descriptor of the domain's directory. If that is deleted, the exit helper supplies the new one.
+  If the VM also has a seccomp filter, each attempt changes the process's working directory for the duration of one `connect`. `open` and `fopen` wait for that,
+  but other calls do not; give such a VM absolute paths in monitor commands, or bind-mount the directory at the same path in the chroot.
+- A client with `CAP_SYS_CHROOT` calls `open_tree`, so that its descriptors do not lead out of a chroot. That takes `CAP_SYS_ADMIN`, or else
+  user namespaces and no seccomp filter before `run`. A system call allowlist around such a process must permit the call or fail it with an errno.

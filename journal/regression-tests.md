@@ -22,3 +22,16 @@ A test that was written after its fix may never have failed. These ran against `
 | Reading untouched RAM | `run/status_after_migration.rs`, `zero_pages_are_bounded...` | Both | 1,043 MiB reported for 174 MiB in RAM |
 | Exit status of `evict` | `evict_command_fails...` | Both | No message |
 | Dumps for `estimate` | Three tests of `operator/estimate.rs` | Program | All fail |
+
+## The method of a fault round
+
+In a round, each VM's threads race reads, writes, discards, direct I/O and evictions, and stream a digest of every page that they write or read.
+The harness replays the stream against a model of ordinary memory. It fails if a memfd appears in two trust domains, unless that is a complete,
+unmapped copy of a base file. Another thread plugs in memory, takes it out of the pool and unplugs it. `--no-reconfiguration` leaves out that thread,
+direct I/O, budget changes and the frozen disk.
+
+A VM may stop only because a read of its own damaged spill file failed. Every thread must finish an operation during each outage of the service
+and after each thaw. At the end, every VM must be admitted, and the service must publish and compact again.
+
+One thread discards evicted pages while a fault, readahead, prefetching or an explicit restore loads them, and then reads them.
+With VMs of at least 128 MiB, the default, a round lasts until it has seen a readahead worker. Smaller VMs rarely have memory for one.

@@ -31,3 +31,12 @@ in the queue for the lock included. What follows is a choice between the budget 
 | Any other | Fails with `ENOMEM`, which the kernel may also return. |
 
 With the library of ff33910, the tests in `tests/run/admission.rs` measure 15.0 s for the first advice and 3.0 s for an `mprotect`.
+
+## The start of a VM under `run`
+
+A VM counts as starting until its advised memory holds data or is discarded or unmapped, a vCPU enters KVM, or QEMU's event loop runs.
+If the executable is named `qemu-system-*` or `qemu-kvm*`, data counts only in its largest backend, and only if that can be pooled.
+Another program waits only 40 ms for a silent service once it has paused for 10 s between two advices, or has touched over 256 MiB.
+Up to 8 MiB that do not fit, such as ROMs, do not prevent the start.
+
+A client that cannot start is tried again every second. If not even one task is free after 30 s, the advising thread tries again while it is in `poll`, `ppoll`, `epoll_wait` or `epoll_pwait`, and at each `KVM_RUN`.
