@@ -28,6 +28,7 @@ Each entry records one design decision: the problem, every option with its numbe
 | [Storm throughput](storm-throughput.md) | Where a storm's CPU time went with format 1; request buffers are reused |
 | [Eviction of one VM](single-vm-eviction.md) | Why one VM's eviction left the cores idle |
 | [Evicting and restoring one large VM on several threads](parallel-eviction.md) | The bulk workers, what they cost, and what still limits one VM |
+| [An isolated VM writes its own fast segments](written-segments.md) | The service leaves the storm. What each change gained, and what limits a storm and one large VM |
 | [Fault latency: the handler and the block size](fault-latency.md) | A fault cost the userfaultfd round trip and one block. Blocks are **replaced** by [records](page-records.md) |
 
 ## Client: eviction and faults
