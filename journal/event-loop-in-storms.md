@@ -56,4 +56,4 @@ With 250 pages per batch and records, a batch is about 2 ms of work on a quiet m
 | Batches of at least 4 MiB for small VMs, while their allowance has room | Four times fewer batches |
 | The client reports no pressure for its own request buffers | Most of the reports |
 | Threads that send and write the ledger, in the order of each client | About a quarter of the loop. Not built: a failed write must stop that client's messages, and `OutputRead` must follow the queue |
-| An isolated VM writes its own fast segments | The service leaves the storm altogether |
+| An isolated VM writes its own fast segments | [Built](written-segments.md) |

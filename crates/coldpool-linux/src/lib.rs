@@ -15,7 +15,6 @@ pub mod kernel;
 pub mod kvm;
 pub mod mapping;
 pub mod memfd;
-pub mod memfd_writer;
 pub mod memory_errors;
 pub mod memory_map;
 pub mod memory_policy;

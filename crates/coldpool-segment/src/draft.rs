@@ -1,11 +1,11 @@
 //! A segment of the fast tier that a VM writes itself, on any number of threads. Equal pages get one record.
 
 use std::collections::HashMap;
+use std::fs::File;
 use std::io;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use coldpool_linux::memfd::SealedFile;
-use coldpool_linux::memfd_writer::MemfdWriter;
 
 use crate::{
     Appender, Base, BaseProposer, DomainId, FastCodec, FastEncoder, Fingerprint, GROUP_PAGES, HEADER_SIZE,
@@ -20,7 +20,7 @@ struct Indexes {
 }
 
 pub struct SegmentDraft {
-    writer: SegmentWriter<MemfdWriter>,
+    writer: SegmentWriter,
     codec: FastCodec,
     bases: Vec<Arc<Base>>,
     may_deduplicate: bool,
@@ -51,7 +51,7 @@ impl DraftEncoder {
 impl SegmentDraft {
     /// Without `may_deduplicate`, no record depends on a
     /// fingerprint or on `bases`.
-    pub fn new(file: MemfdWriter, codec: FastCodec, bases: Vec<Arc<Base>>, may_deduplicate: bool) -> Self {
+    pub fn new(file: File, codec: FastCodec, bases: Vec<Arc<Base>>, may_deduplicate: bool) -> Self {
         let bases = if may_deduplicate { bases } else { Vec::new() };
         let writer = SegmentWriter::new(file, SegmentFormat::Records);
         Self { writer, codec, bases, may_deduplicate, indexes: Mutex::default() }

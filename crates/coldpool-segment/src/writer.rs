@@ -2,12 +2,10 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use coldpool_linux::memfd::{SealedFile, get_inode_number};
-use coldpool_linux::memfd_writer::MemfdWriter;
 use zerocopy::IntoBytes;
 use zerocopy::little_endian::U32;
 
@@ -31,12 +29,6 @@ pub trait SegmentSink {
 impl SegmentSink for File {
     fn write_bytes(&self, offset: usize, bytes: &[u8]) -> io::Result<()> {
         self.write_all_at(bytes, offset as u64)
-    }
-}
-
-impl SegmentSink for MemfdWriter {
-    fn write_bytes(&self, offset: usize, bytes: &[u8]) -> io::Result<()> {
-        self.write_at(offset, bytes)
     }
 }
 
@@ -122,12 +114,11 @@ impl<S: SegmentSink> SegmentWriter<S> {
     }
 }
 
-impl<S: SegmentSink + AsFd + Into<File>> SegmentWriter<S> {
+impl SegmentWriter {
     /// Like [`Self::finish`], and then seals the file, which is a memfd.
     pub fn seal(self, domain_id: DomainId, is_recompressed: bool) -> io::Result<SealedFile> {
         let id = SegmentId(get_inode_number(&self.sink)?);
-        let (sink, header) = self.finish(id, domain_id, is_recompressed)?;
-        let file: File = sink.into();
+        let (file, header) = self.finish(id, domain_id, is_recompressed)?;
         // Frees the rest of the last huge page, if tmpfs uses those.
         file.set_len(header.get_size() as u64)?;
         SealedFile::seal(file)

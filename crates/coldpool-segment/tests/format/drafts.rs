@@ -4,7 +4,6 @@ use std::collections::HashSet;
 use std::os::unix::fs::FileExt;
 
 use coldpool_linux::memfd::create_memfd;
-use coldpool_linux::memfd_writer::MemfdWriter;
 use coldpool_segment::{
     DraftEncoder, FastCodec, PAGE_SIZE, Page, PageIndex, PageReader, RecordKind, SegmentDraft, SegmentId,
     read_base_savings,
@@ -39,9 +38,7 @@ fn write_segment(draft: SegmentDraft, steps: &[(usize, Vec<Page>)]) -> (SegmentI
 }
 
 fn create_draft(codec: FastCodec, may_deduplicate: bool) -> SegmentDraft {
-    // Large segments continue beyond the mapping.
-    let writer = MemfdWriter::new(create_memfd("draft").unwrap(), 64 << 10).unwrap();
-    SegmentDraft::new(writer, codec, make_bases().into(), may_deduplicate)
+    SegmentDraft::new(create_memfd("draft").unwrap(), codec, make_bases().into(), may_deduplicate)
 }
 
 proptest! {

@@ -7,7 +7,6 @@ use std::io;
 use std::sync::Arc;
 
 use coldpool_linux::memfd::{create_memfd, flush_page_batch};
-use coldpool_linux::memfd_writer::MemfdWriter;
 use coldpool_linux::private_descriptors::make_private;
 use coldpool_linux::sync::Mutex;
 use coldpool_linux::thread::Yielder;
@@ -68,8 +67,7 @@ impl BatchWriter {
         may_deduplicate: bool,
     ) -> io::Result<Self> {
         let file = make_private(create_memfd("coldpool-segment")?.into()).into();
-        let writer = MemfdWriter::new(file, if worker_count > 0 { max_bytes } else { 0 })?;
-        let draft = SegmentDraft::new(writer, credit.codec, scope.bases.clone(), may_deduplicate);
+        let draft = SegmentDraft::new(file, credit.codec, scope.bases.clone(), may_deduplicate);
         // The file ends with a whole page.
         let used_bytes = draft.get_table_bytes() + PAGE_SIZE;
         let progress = Progress {

@@ -21,6 +21,9 @@ use crate::runtime::shared::Shared;
 use crate::runtime::worker_counts::WorkerKind;
 use crate::store::segment_table::ValidatedSegment;
 
+/// More would only wait for the locks of the segment and the core. See `journal/written-segments.md`.
+const MAX_WRITING_WORKERS: usize = 7;
+
 #[derive(Default)]
 pub struct RequestCache {
     spare_buffer: Option<SharedBuffer>,
@@ -159,7 +162,11 @@ pub fn count_credit_pages(shared: &Shared, page_count: usize) -> usize {
 
 /// The memory to ask for, and the number of bulk workers, for a segment that the client writes if `page_count` pages remain.
 pub fn plan_segment(shared: &Shared, credit: &WriteCredit, page_count: usize) -> (usize, usize) {
-    let worker_count = count_useful_workers(shared, page_count, credit.thread_count.saturating_sub(1));
+    let worker_count = count_useful_workers(
+        shared,
+        page_count,
+        credit.thread_count.saturating_sub(1).min(MAX_WRITING_WORKERS),
+    );
     let footprint = shared.lock().core.account.get_footprint();
     let file_limit = getrlimit(Resource::Fsize).current.and_then(|limit| usize::try_from(limit).ok());
     let bytes = ((page_count + 2) * MAX_PAGE_BYTES)

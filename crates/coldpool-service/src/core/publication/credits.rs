@@ -18,8 +18,6 @@ use crate::core::{ClientKey, Context, Time, check_protocol};
 const LEASE_DURATION: Duration = Duration::from_millis(300);
 /// A client spends most of a credit's time outside the service, so fewer would leave cores idle.
 const CREDITS_PER_WORKER: usize = 4;
-/// A client that writes its own segment computes throughout. More of them would only displace each other from the caches.
-const WRITE_CREDITS_PER_WORKER: usize = 2;
 const MIN_CREDIT_PAGES: usize = 32;
 /// How long a client at its limit of segments waits for a merge before it is refused.
 const MERGE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -221,17 +219,13 @@ impl Credits {
                 self.dequeue_client(client, domain);
             }
         }
-        let writer_limit = WRITE_CREDITS_PER_WORKER * context.config.encoder_thread_count.get();
         let (limit, mut position) = (CREDITS_PER_WORKER * context.config.get_worker_count(), 0);
         while let Some(domain) =
             self.rotation.get(position).copied().filter(|_| busy_domains.len() < 2 * limit)
         {
             // The last credits go only to domains that have none, so no domain can lock out the others.
             let client = self.queues[&domain][0];
-            let is_writer = matches!(self.credits.get(&client), Some(Credit::Queued { request, .. }) if request.can_write)
-                && select_write_codec(client, context).is_some();
-            let client_limit = if is_writer { limit.min(writer_limit) } else { limit };
-            let may_grant = busy_domains.len() < client_limit || !busy_domains.contains(&domain);
+            let may_grant = busy_domains.len() < limit || !busy_domains.contains(&domain);
             let Some(is_granted) =
                 may_grant.then(|| self.answer_request(client, &busy_domains, compaction, context)).flatten()
             else {
