@@ -34,3 +34,15 @@ checksum at every match instead.
 
 Testing this showed a fault of another kind: an isolated VM that freed a sparse segment and found a damaged block in it was killed at once
 under `coldpool run`, although the guest had not read the page. Now the page is marked lost, and only its access stops the VM.
+
+## Every event
+
+| Event | Result |
+|---|---|
+| A base is added | Its memory comes out of the budget. On a full host with `spill_dir`, VMs give up to an eighth of their memory above their minimums for it, or half for a base within 1/64 of the budget. Pages that are evicted or settle from then on use it. It is `skipped` for as long as VMs cannot give that memory back |
+| A base is replaced or removed | It is `retired`. Compaction moves VMs off it, and it stays charged until its last holder has closed it or exited. Records on disk hold it until they return. That waits until all configured bases have their memory. Pages that grow without the base move only as far as the budget and the quota have free memory |
+| A domain drops a base that others keep | Compaction moves its VMs off the base, and its new VMs do not get it |
+| A file is missing, damaged or too large for the budget | A reload fails and keeps the running configuration. A start skips that base, and loads one that was too large as soon as it fits |
+| The disk of a configured base fails or hangs | A reload keeps the base |
+| The copy in RAM is damaged | Once a read has failed, the service retires that copy and loads the file again |
+| The service restarts | It verifies and adopts the copy that VMs hold. If only paused VMs hold it, it loads a second copy and retires the first |

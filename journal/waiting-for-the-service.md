@@ -40,3 +40,26 @@ Another program waits only 40 ms for a silent service once it has paused for 10 
 Up to 8 MiB that do not fit, such as ROMs, do not prevent the start.
 
 A client that cannot start is tried again every second. If not even one task is free after 30 s, the advising thread tries again while it is in `poll`, `ppoll`, `epoll_wait` or `epoll_pwait`, and at each `KVM_RUN`.
+
+## Postcopy and snapshots, step by step
+
+| When | The VM waits for | If there is no room |
+|---|---|---|
+| A destination enables `postcopy-ram` | Its full size | The command fails with "Postcopy is not supported". Precopy still works. |
+| The migration with that capability begins | The same | The destination exits, and the guest keeps running on its source. |
+| The switch to postcopy | Nothing, unless the room was lost since | The RAM is taken beyond the budget, since the guest would otherwise be lost. |
+| `background-snapshot` is enabled | Its full size. The guest's device accesses wait too. | The command fails with "not compatible with guest memory configuration". |
+| The snapshot begins | The same, while the guest is stopped | The snapshot fails, and QEMU leaves the guest paused until `cont`. |
+
+A `coldpool:` line gives the cause. The wait lasts for as long as reclaims make progress, up to a minute. With `--allow-unpooled`, in the modes `observe` and `off`, and if the service
+is down or sends nothing for 2 s, nothing fails and the RAM is taken beyond the budget. A destination keeps its room until a vCPU enters KVM, or without KVM for 60 s.
+
+## Hotplugs that need the full size
+
+Two kinds of device need the VM's full size in the budget. If the service does not grant it in time, the hotplug fails with a `coldpool:`
+line, and the VM keeps running.
+
+| Device | Call that fails with `ENOMEM` |
+|---|---|
+| VFIO, iommufd, vDPA | `VFIO_SET_IOMMU`, `IOMMU_IOAS_ALLOC`, `VHOST_SET_OWNER` |
+| vhost-scsi, or a `cache=none` disk on a file system such as NFS, whose direct I/O pins no pages | `open`, `fcntl(F_SETFL)`. A descriptor that is passed over a socket does not arrive. |
