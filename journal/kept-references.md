@@ -34,3 +34,11 @@ Three things failed on the way.
 ## Limits
 
 A spilled page keeps no copy, so a pass brings it back like any other fault. A pass also evicts kept pages that the guest itself had read shortly before.
+
+## When a page keeps its reference
+
+A page that comes back for a read keeps its reference unless it proves hot or stays long. Evicting it again is a comparison, which needs neither the
+service nor a disk. That is how a migration or a dump passes over a cold guest without bringing it back into RAM, and a guest's own scan once it has taken more than the VM has left.
+Memory stays once the same thread passes over it a third time within the idle threshold, or the main thread or ever new threads a 17th.
+
+Reading untouched memory maps the shared zero page, which stays mapped and charged for a second.

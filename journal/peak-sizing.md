@@ -37,3 +37,10 @@ All 29 VMs started with every page in RAM, which sent up to 86 MiB to the disk. 
 
 The new VMs are assumed to behave like the present ones. A host with plenty of room reclaims less than a full one, so its prediction errs on the low side.
 A domain's quota limits the prediction only through admission.
+
+## An example
+
+The peak is the time at which the guests needed the most RAM for their size, and new VMs are assumed to need the same share. A VM counts in the peaks after 30 idle thresholds, which is an hour by default.
+
+For example, a host of 768 GiB has a budget of 700 GiB and 300 VMs of 2.25 GiB, which need 65% of their size at the peak, as [60% cold guests did](peak-sizing.md#check).
+Less the service's reserve and a margin of 1/32, about 672 GiB hold 1,034 GiB of such guests. That is 159 more VMs, for which the host needs about 450 GiB of [spill space](../docs/operations.md#sizing).

@@ -129,3 +129,15 @@ Eight migrations of a busy guest between full hosts left no differing page.
 - **Short runs are installed one call at a time under that lock**, so a replay does not scale beyond a few cores.
 - **Alternating workloads need several working sets**, or a replay that stops when its own samples stay unused.
 - The records of the working set take 0.01% of the memory in which faults occur, and are not counted against the allowance.
+
+## The patterns and their limits
+
+| Pattern | What is restored ahead |
+|---|---|
+| A run of consecutive pages | As far as most of the VM's runs have gone, and otherwise at most half of the run so far. Long runs get a window of up to 8 MiB, on several cores |
+| A wake-up that uses most pages of each 128 KiB that it touches | The whole 128 KiB |
+| A wake-up that repeats earlier ones | The pages that two wake-ups have needed, on several cores |
+| Scattered or slow refaults | Nothing |
+
+The client cannot see the use of a prefetched page, so it leaves a sample of each prediction absent and counts the faults on it. Prefetching needs no service, and stays within the allowance.
+From Linux 7.2, a huge page that left whole returns whole ahead of a long run, or if the working set covers it.
