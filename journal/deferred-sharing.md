@@ -60,3 +60,11 @@ One run under KVM in the emulated Debian 13 host converted an evicted guest of 1
 - Returning to the pool after the last peer has left. Nothing shows that it has unmapped the file.
 - `memory-backend-shm`, and the memfds of `memory-backend-ram,share=on`, which have arbitrary names.
 - Eviction beside a live peer. An unregistered mapper reads zeros from a hole, and virtiofsd has neither postcopy support nor a userfaultfd in its filter.
+
+## Each peer on a full host
+
+| Cause | If a running VM does not fit |
+|---|---|
+| `device_add` of a vhost-user device, such as virtiofs, or of virtio-gpu with `blob=on` | The command fails, and the VM stays pooled. While the service is down or hung, the VM's allowance must cover its full size |
+| A vhost-user network or crypto backend, vfio-user, `x-pci-proxy-dev`, libblkio, `cpr-transfer` or `cpr-exec` | The VM exceeds the budget, because QEMU does not survive every such failure |
+| A call that [rules out pooling](../docs/integration.md#memory-that-is-not-pooled), such as `mlockall` or a VFIO device | As with private RAM |

@@ -83,3 +83,9 @@ A forked child has no thread or connection of the library, and is not charged.
 It pools its copy once it advises memory, starts a thread,
 or calls `daemon` or `setsid`. It then has its parent's settings, and is isolated if its parent is.
 `unshare` and `setns` that need a single thread still work for 1 s after `setsid`.
+
+## Resource limits of the process
+
+- The client raises the soft `RLIMIT_NOFILE` by 472 for its segments, and by 2 for each beyond 236. If the hard limit prevents that, eviction stops once segments
+  have half of the free descriptors, and `status` says so.
+- The client needs as much address space again as the pooled RAM, which `RLIMIT_DATA` does not count, and sets 64 MiB aside, or 1/32 of a lower limit but at least 8 MiB, so that faults still work at `RLIMIT_AS`, `RLIMIT_DATA` or `vm.max_map_count`.

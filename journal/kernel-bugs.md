@@ -87,3 +87,11 @@ A model that reviewed this entry doubted two versions, and listed what the guard
 | Do the two stalls occur? | Not on the 7.3 build of the test machine: moving one referenced page of a partly discarded huge page gave `EBUSY` at once, as the fixed source says. They [do on 7.2.12](bugs/moves-that-spin.md). |
 | Can a raw discard skip pages before 6.17? | Only if its mapping is split meanwhile. The client splits none by itself on those kernels, so the program would have to register or unregister a range while it discards it. |
 | Is undeclared nested virtualization detected? | Under `run` it is. Through the APIs the client sees no `ioctl`, so the declaration is part of their contract. |
+
+## Moves that still spin
+
+With CVE-2026-99919, the client cannot see a huge page that is mapped as 4 KiB pages, as after a partial discard or with huge page sizes below 2 MiB enabled.
+If a transfer or a pipe references one, its move spins, and the VM's faults wait. The client ends that move within about 2 s. From then on it tests each move with the kernel's count of failed splits,
+which needs `/sys` and covers only 2 MiB pages. With smaller ones, the wait repeats.
+
+Two races can still stall a VM until the reference ends: a call that changes the mappings of guest RAM during such a spin, and, from 7.2, a fault that gets no huge page just as a referenced one returns.
