@@ -137,6 +137,10 @@ def summarize_record(record: Record) -> dict[str, float]:
         "peak_budget_share": round(
             peak_bytes / record.select_events("budget")[0].value, 3
         ),
+        "peak_spilled_record_mib": max(
+            (event.value // MIB for event in record.select_events("records_spilled")),
+            default=0,
+        ),
         "vm_stopped": sum(
             event.value != 0 and not record.select_events("vm_killed", event.vm)
             for event in record.select_events("vm_exited")

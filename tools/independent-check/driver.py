@@ -28,15 +28,17 @@ class Driver:
         """Starts VMs until the service refuses one, at most 64."""
         for index in itertools.islice(self.vm_indexes, 64):
             domain = self.random.choice(["default", "default", "first", "second"])
-            interface = self.random.choice(["api", "run"])
+            interface = self.random.choice(["api", "run", "qemu"])
             seed = self.random.getrandbits(63)
             if not self.host.start_vm(
                 f"vm{index}", domain, interface, self.vm_mib, seed
             ):
                 return
 
-    def choose_vm(self) -> Vm:
-        return self.random.choice(list(self.host.vms))
+    def choose_vm(self) -> Vm | None:
+        """Returns None if every VM has exited. The next round starts new ones."""
+        vms = list(self.host.vms)
+        return self.random.choice(vms) if vms else None
 
     @contextmanager
     def stop_service(self, signal_number: int) -> Iterator[None]:
@@ -53,7 +55,9 @@ class Driver:
 
     @contextmanager
     def pause_vm(self) -> Iterator[None]:
-        vm = self.choose_vm()
+        if (vm := self.choose_vm()) is None:
+            yield
+            return
         self.host.append_event("vm_paused", vm.name)
         vm.process.send_signal(signal.SIGSTOP)
         yield
@@ -62,12 +66,14 @@ class Driver:
 
     @contextmanager
     def kill_vm(self) -> Iterator[None]:
-        self.host.kill_vm(self.choose_vm())
+        if vm := self.choose_vm():
+            self.host.kill_vm(vm)
         yield
 
     def damage_spill_file(self) -> None:
         """Overwrites the first page of each MiB of one VM's spill file."""
-        vm = self.choose_vm()
+        if (vm := self.choose_vm()) is None:
+            return
         for descriptor in open_spill_files(self.host, vm):
             self.host.append_event("spill_damaged", vm.name)
             with mmap.mmap(-1, mmap.PAGESIZE) as page:
@@ -77,7 +83,9 @@ class Driver:
 
     def run_operator_command(self) -> None:
         """A command may fail or time out on a full host, so its result is only recorded."""
-        target = [self.choose_vm().name, "--timeout=2s"]
+        if (vm := self.choose_vm()) is None:
+            return
+        target = [vm.name, "--timeout=2s"]
         arguments = self.random.choice(
             [
                 ["evict", *target],
@@ -124,6 +132,7 @@ class Driver:
             self.start_vms()
             for _ in range(3):
                 self.run_operator_command()
+            self.host.record_status()
             for vm in list(self.host.vms):
                 scan_spill_files(self.host, vm)
             if self.random.random() < 0.4:

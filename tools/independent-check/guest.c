@@ -1,5 +1,5 @@
 /* A VM stand-in that appends a digest of all that it writes, reads and discards to a record. It compares nothing.
- * Usage: guest api|run SOCKET NAME SIZE_MIB SEED RECORD_PATH IMAGE_PATH
+ * Usage: guest api|run|qemu SOCKET NAME SIZE_MIB SEED RECORD_PATH IMAGE_PATH
  * After SIGTERM it reads all of its memory and exits with status 0. Status 75 means that it was not admitted. */
 #define _GNU_SOURCE
 #include <err.h>
@@ -11,6 +11,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/param.h>
 #include <sys/prctl.h>
 #include <sysexits.h>
 #include <time.h>
@@ -20,7 +21,9 @@
 
 /* A unit is half a page, so a write also tests the half that it leaves. Only one thread changes each stripe. */
 enum { UNIT_SIZE = 2048, UNIT_WORDS = UNIT_SIZE / 8, STRIPE_UNITS = 32, STRIPE_SIZE = STRIPE_UNITS * UNIT_SIZE };
-enum { THREAD_COUNT = 2, HUGE_PAGE_SIZE = 2 << 20 };
+enum { THREAD_COUNT = 2, HUGE_PAGE_SIZE = 2 << 20, PAGE_UNITS = 2 };
+/* The guest is idle at the start of each cycle, for longer than its idle threshold. */
+enum { CYCLE_S = 12, IDLE_S = 4, WORKING_SET_PAGES = 600 };
 
 /* record.py has the same definitions. */
 enum operation { READ, WRITE };
@@ -30,7 +33,9 @@ static const char PLAINTEXT_MARKER[] = "guest plaintext";
 struct worker { pthread_t thread; uint16_t index; uint64_t random_state; char *buffer; };
 
 static char *region;
-static size_t stripe_count;
+/* The threads own the first stripes alternately, and one contiguous area each of the rest. */
+static size_t stripe_count, interleaved_count, area_stripe_count;
+static unsigned cycle_offset_s;
 static int record_fd, image_fd;
 static coldpool_client *client;
 static atomic_bool should_stop;
@@ -40,6 +45,17 @@ static uint64_t next_random(uint64_t *state) {
     value = (value ^ value >> 30) * 0xbf58476d1ce4e5b9;
     value = (value ^ value >> 27) * 0x94d049bb133111eb;
     return value ^ value >> 31;
+}
+
+static size_t get_owner(size_t stripe) {
+    return stripe < interleaved_count ? stripe % THREAD_COUNT : (stripe - interleaved_count) / area_stripe_count;
+}
+
+static size_t choose_stripe(struct worker *worker, uint64_t *state, size_t stripe_limit) {
+    size_t stripe;
+    do stripe = next_random(state) % stripe_limit;
+    while (get_owner(stripe) != worker->index);
+    return stripe;
 }
 
 /* The digest of zeros is 0. */
@@ -99,14 +115,15 @@ static void write_units(struct worker *worker, size_t first_unit, size_t unit_co
 /* A discard is recorded as a write of zeros. */
 static void discard_units(struct worker *worker, size_t first_unit, size_t unit_count) {
     if (madvise(region + first_unit * UNIT_SIZE, unit_count * UNIT_SIZE, MADV_DONTNEED)) err(EX_OSERR, "MADV_DONTNEED");
-    memset(worker->buffer, 0, unit_count * UNIT_SIZE);
-    record_accesses(worker, WRITE, first_unit, unit_count);
+    memset(worker->buffer, 0, STRIPE_SIZE);
+    for (size_t offset = 0; offset < unit_count; offset += STRIPE_UNITS)
+        record_accesses(worker, WRITE, first_unit + offset, MIN(STRIPE_UNITS, unit_count - offset));
 }
 
 static void run_random_operation(struct worker *worker) {
     uint64_t *state = &worker->random_state;
     size_t stripe_limit = next_random(state) % 2 ? stripe_count : 16; /* Half of the operations use a hot set. */
-    size_t stripe = next_random(state) % (stripe_limit / THREAD_COUNT) * THREAD_COUNT + worker->index;
+    size_t stripe = choose_stripe(worker, state, stripe_limit);
     unsigned percentile = next_random(state) % 100;
     size_t alignment = percentile < 70 ? 1 : 2, slot_count = STRIPE_UNITS / alignment;
     size_t slot = next_random(state) % slot_count;
@@ -121,16 +138,63 @@ static void run_random_operation(struct worker *worker) {
     else discard_units(worker, first_unit, unit_count);
 }
 
+/* Discards single pages in either direction, as a balloon does, and writes some pages just ahead of the discards. */
+static void discard_page_run(struct worker *worker, size_t first_unit, size_t page_count) {
+    int is_descending = next_random(&worker->random_state) % 2;
+    for (size_t index = 0; index + 1 < page_count; index++) {
+        size_t page = is_descending ? page_count - 1 - index : index, next_page = is_descending ? page - 1 : page + 1;
+        unsigned percentile = next_random(&worker->random_state) % 100;
+        if (percentile >= 3) discard_units(worker, first_unit + page * PAGE_UNITS, PAGE_UNITS);
+        if (percentile >= 90) write_units(worker, first_unit + next_page * PAGE_UNITS, PAGE_UNITS, percentile % 2);
+    }
+}
+
+/* Reads, writes, or discards and refills most of the worker's area in order. */
+static void run_sequential_operation(struct worker *worker) {
+    enum { SCAN, SCAN_WITH_WRITES, REWRITE, REFILL, BALLOON, KIND_COUNT };
+    uint64_t *state = &worker->random_state;
+    unsigned kind = next_random(state) % KIND_COUNT;
+    size_t count = kind == BALLOON ? MIN(48, area_stripe_count) : area_stripe_count - next_random(state) % (area_stripe_count / 2);
+    size_t first = interleaved_count + worker->index * area_stripe_count + next_random(state) % (area_stripe_count - count + 1);
+    if (kind == REFILL) discard_units(worker, first * STRIPE_UNITS, count * STRIPE_UNITS);
+    if (kind == BALLOON) discard_page_run(worker, first * STRIPE_UNITS, count * STRIPE_UNITS / PAGE_UNITS);
+    for (size_t stripe = first; stripe < first + count && !should_stop; stripe++) {
+        unsigned percentile = next_random(state) % 100;
+        if (kind == REWRITE || (kind == REFILL && percentile >= 2)) write_units(worker, stripe * STRIPE_UNITS, STRIPE_UNITS, 0);
+        else read_units(worker, stripe * STRIPE_UNITS, STRIPE_UNITS, 0);
+        /* This write goes to a page that the scan has passed, of which the client may have retained a copy. */
+        if (kind == SCAN_WITH_WRITES && percentile < 20) {
+            size_t unit = (stripe - next_random(state) % MIN(96, stripe - first + 1)) * STRIPE_UNITS;
+            write_units(worker, unit + next_random(state) % (STRIPE_UNITS / PAGE_UNITS) * PAGE_UNITS, PAGE_UNITS, percentile % 2);
+        }
+    }
+}
+
+static int is_idle_phase(void) { return (time(NULL) + cycle_offset_s) % CYCLE_S < IDLE_S; }
+
+/* Reads only one unit until the idle phase ends, so that the record has no gap. Then uses the same pages as at each wake-up. */
+static void run_idle_phase(struct worker *worker) {
+    for (; is_idle_phase() && !should_stop; usleep(50000)) read_units(worker, worker->index * STRIPE_UNITS, 1, 0);
+    uint64_t state = worker->index;
+    for (int index = 0; index < WORKING_SET_PAGES && !should_stop; index++) {
+        size_t unit = choose_stripe(worker, &state, stripe_count) * STRIPE_UNITS + next_random(&state) % STRIPE_UNITS;
+        read_units(worker, unit, 1, 0);
+        if (next_random(&worker->random_state) % 4 == 0) write_units(worker, unit, 1, 0);
+    }
+}
+
 static void *run_worker(void *argument) {
     struct worker *worker = argument;
-    for (size_t stripe = worker->index; stripe < stripe_count; stripe += THREAD_COUNT)
-        write_units(worker, stripe * STRIPE_UNITS, STRIPE_UNITS, 0);
+    for (size_t stripe = 0; stripe < stripe_count; stripe++)
+        if (get_owner(stripe) == worker->index) write_units(worker, stripe * STRIPE_UNITS, STRIPE_UNITS, 0);
     while (!should_stop) {
-        run_random_operation(worker);
+        if (is_idle_phase()) run_idle_phase(worker);
+        else if (next_random(&worker->random_state) % 800 == 0) run_sequential_operation(worker);
+        else run_random_operation(worker);
         usleep(next_random(&worker->random_state) % 6000);
     }
-    for (size_t stripe = worker->index; stripe < stripe_count; stripe += THREAD_COUNT)
-        read_units(worker, stripe * STRIPE_UNITS, STRIPE_UNITS, 0);
+    for (size_t stripe = 0; stripe < stripe_count; stripe++)
+        if (get_owner(stripe) == worker->index) read_units(worker, stripe * STRIPE_UNITS, STRIPE_UNITS, 0);
     return NULL;
 }
 
@@ -150,6 +214,9 @@ int main(int argument_count, char **arguments) {
     size_t length = strtoul(arguments[4], NULL, 10) << 20;
     uint64_t random_state = strtoull(arguments[5], NULL, 10);
     stripe_count = length / STRIPE_SIZE;
+    area_stripe_count = stripe_count * 3 / 4 / THREAD_COUNT - 3; /* Areas do not end at chunk boundaries. */
+    interleaved_count = stripe_count - THREAD_COUNT * area_stripe_count;
+    cycle_offset_s = next_random(&random_state) % CYCLE_S;
     record_fd = open(arguments[6], O_WRONLY | O_APPEND);
     image_fd = open(arguments[7], O_RDWR | O_CREAT | O_DIRECT, 0600);
     if (record_fd < 0 || image_fd < 0) err(EX_OSERR, "open %s and %s", arguments[6], arguments[7]);

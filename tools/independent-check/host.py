@@ -29,6 +29,8 @@ domain = [
     {{name = "second", isolate_vms = false}},
 ]
 """
+# `coldpool run` recognizes QEMU by its name, and then discards pages in the calling thread.
+QEMU_PROGRAM_NAME = "qemu-system-guest"
 
 
 def wait_until(predicate: Callable[[], object], timeout_s: float) -> bool:
@@ -93,6 +95,7 @@ class Host:
         command += [f"-L{binary_directory}", f"-Wl,-rpath,{binary_directory}"]
         command += ["-lcoldpool", "-o", f"{self.directory}/guest"]
         subprocess.run(command, check=True)
+        os.link(self.directory / "guest", self.directory / QEMU_PROGRAM_NAME)
 
     def remove_cgroup(self) -> None:
         for process in self.processes:
@@ -121,6 +124,13 @@ class Host:
         result = self.run_command("status", "--json")
         return result.returncode == 0 and not json.loads(result.stdout)["is_recovering"]
 
+    def record_status(self) -> None:
+        result = self.run_command("status", "--json")
+        if result.returncode == 0:
+            status = json.loads(result.stdout)
+            spilled_bytes = status.get("spilled_record_bytes", 0)
+            self.append_event("records_spilled", value=spilled_bytes)
+
     def start_service(self) -> None:
         path = self.directory / "coldpool.toml"
         self.service = self.spawn_process(
@@ -132,13 +142,16 @@ class Host:
     def start_vm(
         self, name: str, domain: str, interface: str, size_mib: int, seed: int
     ) -> bool:
-        """Returns whether the VM was admitted. `interface` is "api" or "run"."""
+        """Returns whether the VM was admitted. `interface` is "api", "run" or "qemu"."""
         socket_path = self.runtime_directory / "domains" / domain / "pool.sock"
         accesses_path = self.directory / f"{name}.accesses"
         accesses_path.touch()
-        command: list[object] = [self.directory / "guest", interface, socket_path, name]
+        program = self.directory / (
+            QEMU_PROGRAM_NAME if interface == "qemu" else "guest"
+        )
+        command: list[object] = [program, interface, socket_path, name]
         command += [size_mib, seed, accesses_path, self.directory / f"{name}.img"]
-        if interface == "run":
+        if interface != "api":
             options = [
                 f"--socket={socket_path}",
                 f"--name={name}",

@@ -30,6 +30,7 @@ Kind = Literal[
     "disk_thawed",
     "spill_damaged",
     "spill_scanned",  # value: number of plaintext markers
+    "records_spilled",  # value: spilled_record_bytes of the status
     "segment_held",  # value: inode number
     "memory",  # value: bytes that the kernel counts, less the guest programs' own
 ]
