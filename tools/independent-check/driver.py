@@ -18,15 +18,18 @@ Fault = Callable[[], AbstractContextManager[None]]
 
 
 class Driver:
-    def __init__(self, host: Host, seed: int, vm_mib: int) -> None:
+    def __init__(self, host: Host, seed: int, vm_mib: int, max_vms: int | None) -> None:
         self.host = host
         self.random = random.Random(seed)
         self.vm_mib = vm_mib
+        self.max_vms = max_vms
         self.vm_indexes = itertools.count()
 
     def start_vms(self) -> None:
-        """Starts VMs until the service refuses one, at most 64."""
+        """Starts VMs until the service refuses one or `max_vms` run, at most 64."""
         for index in itertools.islice(self.vm_indexes, 64):
+            if len(self.host.vms) == self.max_vms:
+                return
             domain = self.random.choice(["default", "default", "first", "second"])
             interface = self.random.choice(["api", "run", "qemu"])
             seed = self.random.getrandbits(63)

@@ -33,6 +33,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--duration-s", type=int, default=60, help="time after which no round starts")
     add("--budget-mib", type=int, default=256, help="the guests total twice as much")
     add("--vm-mib", type=int, default=64, help="size of each guest")
+    add("--max-vms", type=int, help="leaves free memory, which prefetching needs")
     add("--self-test", action="store_true", help="also check doctored records")
     return parser.parse_args()
 
@@ -45,12 +46,13 @@ def run_load(arguments: argparse.Namespace, directory: Path) -> None:
         executor = cleanup.enter_context(ThreadPoolExecutor())
         observer = executor.submit(observe_host, host, stop_event)
         cleanup.callback(stop_event.set)
-        Driver(host, arguments.seed, arguments.vm_mib).run_faults(arguments.duration_s)
+        driver = Driver(host, arguments.seed, arguments.vm_mib, arguments.max_vms)
+        driver.run_faults(arguments.duration_s)
         host.stop_vms()
     observer.result()
 
 
-def check_record(directory: Path, should_self_test: bool) -> bool:
+def check_record(directory: Path, arguments: argparse.Namespace) -> bool:
     record = load_record(directory)
     summary = summarize_record(record)
     print(" ".join(f"{name}={value}" for name, value in summary.items()))
@@ -63,10 +65,11 @@ def check_record(directory: Path, should_self_test: bool) -> bool:
         has_passed &= not violations
     if not has_passed:
         return False
-    for name in ["reads", "segment_held", "spill_scanned", "vm_refused"]:
+    full_host_names = [] if arguments.max_vms else ["spill_scanned", "vm_refused"]
+    for name in ["reads", "segment_held", *full_host_names]:
         if not summary.get(name):
             raise RuntimeError(f"the run tested too little: {name} is 0")
-    return not should_self_test or run_self_test(record)
+    return not arguments.self_test or run_self_test(record)
 
 
 def main() -> int:
@@ -78,7 +81,7 @@ def main() -> int:
     directory = Path(tempfile.mkdtemp(prefix="independent-check-", dir=parent))
     try:
         run_load(arguments, directory)
-        has_passed = check_record(directory, arguments.self_test)
+        has_passed = check_record(directory, arguments)
     except BaseException as error:
         traceback.print_exc()
         print(f"ERROR: see {directory}")
