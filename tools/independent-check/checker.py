@@ -111,6 +111,9 @@ def check_memory(record: Record) -> Iterator[str]:
     for event in record.select_events("memory"):
         if event.value > budget:
             yield f"{event.value / MIB:.1f} MiB exceed the budget of {budget // MIB} at {event.time_ns}"
+    for event in record.select_events("leaked"):
+        if event.value:
+            yield f"the service counts {event.value} bytes after all VMs have exited"
 
 
 CHECKS: dict[str, Callable[[Record], Iterator[str]]] = {

@@ -131,6 +131,17 @@ class Host:
             spilled_bytes = status.get("spilled_record_bytes", 0)
             self.append_event("records_spilled", value=spilled_bytes)
 
+    def measure_leaked_bytes(self) -> int:
+        """Returns what the service still counts for VMs. Call it after all have exited."""
+        status = json.loads(self.run_command("status", "--json").stdout)
+        names = ["object_bytes", "allowance_bytes", "unknown_client_bytes"]
+        return sum(int(status[name]) for name in names)
+
+    def record_leaks(self) -> None:
+        if self.service.poll() is None:
+            wait_until(lambda: not self.measure_leaked_bytes(), 15)
+            self.append_event("leaked", value=self.measure_leaked_bytes())
+
     def start_service(self) -> None:
         path = self.directory / "coldpool.toml"
         self.service = self.spawn_process(

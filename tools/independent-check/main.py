@@ -49,6 +49,7 @@ def run_load(arguments: argparse.Namespace, directory: Path) -> None:
         driver = Driver(host, arguments.seed, arguments.vm_mib, arguments.max_vms)
         driver.run_faults(arguments.duration_s)
         host.stop_vms()
+        host.record_leaks()
     observer.result()
 
 

@@ -32,6 +32,7 @@ Kind = Literal[
     "spill_scanned",  # value: number of plaintext markers
     "records_spilled",  # value: spilled_record_bytes of the status
     "segment_held",  # value: inode number
+    "leaked",  # value: bytes of segments and allowances 15 s after the last VM's exit
     "memory",  # value: bytes that the kernel counts, less the guest programs' own
 ]
 

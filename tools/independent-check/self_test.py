@@ -46,6 +46,7 @@ def doctor_record(record: Record) -> Iterator[tuple[str, str, Record]]:
 
     budget = record.select_events("budget")[0].value
     yield "P5", "a byte too many", add_events(Event(now_ns, "memory", value=budget + 1))
+    yield "P5", "a leaked byte", add_events(Event(now_ns, "leaked", value=1))
 
 
 def run_self_test(record: Record) -> bool:
