@@ -422,7 +422,7 @@ Two runs, and at times a build, shared four cores. The machine's load average wa
 With seed 109 the host admitted one VM at a time. That VM stopped at its damaged spill file, as P4 allows, and `choose_vm` raised an error on the empty list.
 The checker was then run on the partial record. Its guests had hardly begun to read, so it says little about P1.
 No run was repeated. With seed 101, `--self-test` reported all eight doctored records. The variable reaches the VMs: those of seed 104 had five userfaultfds instead of two.
-**The bulk workers remain unchecked**: they start only in a VM of 2 GiB, which needs a longer run and a budget for several.
+**The bulk workers were not checked**: they start only in a VM of 2 GiB, which needs a longer run and a budget for several.
 
 Reading the validation of batches and relocations, the parallel restore, the record reader's caches and the comparator found no path to a wrong byte. The dense decoder was not read.
 
@@ -436,21 +436,74 @@ The test of the encoders' declared memory had been removed too, and `e0bd719` re
 | The model of a page, replaced in `d298ce0` | It covered every interleaving; each new scenario draws 300 schedules. The model has no corrupt segment, and validates with code of its own |
 | `every_seeded_bug_violates_its_property`, removed | A model that can no longer fail. CI ran its 19 bugs, and does not run `tools/check-planted-bugs`. A skipped checksum and a fault that is dropped on a retry have no plant |
 | The 37 removed tests of the earlier idle policy | A run that turns cold had to lose 95% of its pages within three thresholds, at any phase and in up to 1,280 chunks. Now 93% of the pages that are cold from the start must leave within five, in 32 chunks, and a moved working set has 20. **Restored** for the run in `ef6b6eb`; a moved working set must lose 90% within three, in up to 256 chunks |
-| `publication_stops_before_segments_and_minimums_fill_the_budget` | Up to three early refusals, each followed by an operator's `compact`; so a host that settles only on request passes. It discards 44% of the pages instead of 38% to free a quarter of the bytes |
-| `start_overcommitted_host` of the back-out tests | It compacts first, so its tests do not back out of a full host that has fast records |
+| `publication_stops_before_segments_and_minimums_fill_the_budget` | Up to three early refusals, each followed by an operator's `compact`; so a host that settles only on request passes. It discards 44% of the pages instead of 38% to free a quarter of the bytes. **Restored** in `c038570` |
+| `start_overcommitted_host` of the back-out tests | It compacts first, so its tests do not back out of a full host that has fast records. **Restored** in `c038570` |
 | `memory_that_is_scanned_periodically_stops_being_evicted` | A late first eviction, because it now waits for that. Its lower bound of 100% follows from the wait. **Restored** in `3178ba5` |
 | The properties of filtered blocks | They decode five fixed blocks instead of random pages, and the test of the difference limit is gone. A client still receives such blocks after a rollback, and validates them |
 | `a_client_without_the_encoding_needs_no_base` | It checks the matcher, and no longer the segment |
-| `compaction_of_a_full_pool_returns_its_reservations_and_goes_on` | A reservation that is returned late. The reserve was checked 5 s after the load; since `eadadda` and two later changes, the pool has up to 60 s more to become idle |
-| `the_estimate_matches_what_the_service_stores` | An error above 5% at a small budget. It got a budget of 4 GiB |
-| The test of fairness on processes, in `13daa27` | Its neighbor shrank from 288 to 176 MiB. The larger case is a known issue, with a test in the budget's model |
+| `compaction_of_a_full_pool_returns_its_reservations_and_goes_on` | A reservation that is returned late. The reserve was checked 5 s after the load; since `eadadda` and two later changes, the pool has up to 60 s more to become idle. **Restored** in `c038570` |
+| `the_estimate_matches_what_the_service_stores` | An error above 5% at a small budget. It got a budget of 4 GiB. **Restored** in `c038570` |
+| The test of fairness on processes, in `13daa27` | Its neighbor shrank from 288 to 176 MiB. **Restored** in `caa96d0` |
 
 `4ff8321` keeps its test's checks of the content, and fixes the order of the advice and the registration. The unit tests that moved with the client's modules keep the substance of theirs.
 Tests whose domain has no `isolate_vms` now run isolated VMs, such as those of `lifecycle.rs` and `service_faults.rs`.
+
+## With the disk tier and the new prefetching
+
+Another model that had written none of the changes extended the guest. It now also scans its memory, writes behind a scan, refills large discards, discards page by page
+in both directions, and wakes up to the same pages after 4 s of idling. A third of the VMs are named `qemu-system-guest`, and half use huge pages.
+`--max-vms` leaves free memory for prefetching. The driver no longer fails when no VM is left. From seed 212 on, P5 also requires that no segment or allowance outlives the VMs.
+
+Up to six runs, and at times a build, shared eight cores, at a load average of about 120 to 160. Every run is listed, and none was repeated.
+"Traced" is `56f60c1` with trace statements. Records on disk are the peak of `spilled_record_bytes`, sampled once per round.
+
+| Build | Seed | Shards | Guest and budget, MiB | `--max-vms` | Faults, s | Reads | Longest stall | Peak of the budget | Records on disk, MiB | VMs stopped by damage | Violations |
+|---|--:|--:|---|--:|--:|--:|--:|--:|--:|--:|---|
+| `56f60c1` | 201 | 1 | 64, 256 |  | 60 | 1,053,389 | 2.6 s | 97.1% | 74 | 4 | None |
+| `56f60c1` | 202 | 4 | 64, 256 |  | 60 | 911,426 | 2.4 s | 94.0% | 48 | 2 | None |
+| `56f60c1` | 203 | 1 | 256, 512 |  | 60 | 903,176 | 2.0 s | 96.6% | 129 | 1 | None |
+| `56f60c1` | 204 | 4 | 256, 512 |  | 60 | 852,607 | 2.2 s | 93.5% | 94 | 2 | None |
+| `56f60c1` | 205 | 1 | 2,048, 3,200 |  | 100 | 5,516,731 | 1.1 s | 98.1% | 257 | 2 | None |
+| `56f60c1` | 206 | 1 | 128, 1,024 | 5 | 60 | 1,808,722 | 0.2 s | 66.4% | 0 | 0 | None |
+| Traced | 207 | 1 | 128, 1,024 | 6 | 60 | 2,169,762 | 0.2 s | 78.4% | 0 | 0 | None |
+| Traced | 208 | 4 | 64, 256 |  | 60 | 785,882 | 1.0 s | 96.4% | 26 | 1 | None |
+| Traced | 209 | 1 | 128, 1,024 | 4 | 40 | 1,035,362 | 0.1 s | 63.0% | 0 | 0 | **529 of P1, from a planted bug** |
+| Traced | 210 | 4 | 2,048, 5,000 | 2 | 80 | 5,761,586 | 0.2 s | 81.8% | 17 | 0 | None |
+| Traced | 211 | 4 | 128, 1,024 | 8 | 60 | 2,892,500 | 1.9 s | 93.9% | 10 | 0 | None |
+| `927abd5` | 212 | 1 | 64, 256 |  | 60 | 783,681 | 1.3 s | 96.1% | 58 | 3 | None |
+| `927abd5` | 213 | 4 | 64, 256 |  | 60 | 720,865 | 2.1 s | 94.8% | 46 | 1 | None |
+| `927abd5` | 214 | 1 | 512, 1,536 | 3 | 90 | 2,425,839 | 1.0 s | 95.7% | 14 | 3 | None |
+| `927abd5` | 215 | 4 | 2,048, 3,200 |  | 100 | 5,514,021 | 1.2 s | 98.1% | 187 | 1 | None |
+| `927abd5` | 216 | 1 | 32, 256 |  | 150 | 2,678,083 | 2.1 s | 92.6% | 48 | 4 | None |
+| `927abd5` | 217 | 4 | 256, 768 | 4 | 120 | 2,239,336 | 1.1 s | 95.6% | 75 | 2 | None |
+| `927abd5` | 218 | 4 | 2,048, 2,000 |  | 60 | 1,597,395 | 0.2 s | 98.7% | 2 | 0 | None |
+
+With seed 209, the comparison of a page with its retained copy was cut to half a page, to show that the check finds such a bug. `--self-test` reported every doctored record with seeds 201 and 212.
+The traced runs 207, 208, 210 and 211 admitted 30 VMs.
+
+| Path | VMs that took it |
+|---|--:|
+| A run is restored with its fault | 30 |
+| A working set is replayed | 17 |
+| Pages are evicted behind a scan, also with the cache of copies | 24 |
+| A page equals its retained copy, and another does not | 27 |
+| A huge page is filled and moved | 1 |
+| The userfaultfd is bypassed for base pages, and for huge pages | 10 and 11 |
+| A discard is done in the calling thread | 12 |
+| The VM writes a segment | 13 |
+| A record is read from the disk | 18 |
+| A bulk worker runs | 3 |
+
+Reading the retained copies and their cache, the packing and loading of records on disk, the written segments, the bypass and the discards in the calling thread found no path to a wrong byte.
+Two observations were not traced:
+
+- With seed 215, three guests of 2 GiB needed 117 s after the last fault to finish their first write and read all memory. The check allows 120 s, and then kills a VM without reporting it.
+  No access stalled for over 1.2 s. One VM was at [the limit of 204 segments](../docs/known-issues.md#the-budget-and-admission).
+- In six runs, up to ten compaction rounds ended early, because the new segment exceeded its reservation: by up to 0.3% with seed 215.
 
 ## Method and coverage
 
 `tools/independent-check` shares no code with the scenarios, and CI does not run it. It fills a host that has the packaged settings with stand-in VMs, through the C API and under `coldpool run`.
 A seeded driver kills and pauses the service and VMs, fills and freezes the spill disk, damages spill files and runs the operator's commands. A checker then replays each VM's record against P1 to P5.
 `--self-test` shows that it reports a doctored record of each promise. It needs cgroup v1, and takes about 80 s by default.
-It does not cover the bulk workers of large VMs, QEMU, KVM, bases, quotas, upgrades, a lost ledger, corrupt segments or socket permissions. It samples memory every 50 ms, without page tables and slab, and accepts stalls of up to 5 s, or longer with a frozen disk.
+It does not cover QEMU itself, KVM, migration, RAM in a memfd, bases, quotas, upgrades, a lost ledger, corrupt segments or socket permissions. It samples memory every 50 ms, without page tables and slab, and accepts stalls of up to 5 s, or longer with a frozen disk.
