@@ -477,6 +477,10 @@ Up to six runs, and at times a build, shared eight cores, at a load average of a
 | `927abd5` | 216 | 1 | 32, 256 |  | 150 | 2,678,083 | 2.1 s | 92.6% | 48 | 4 | None |
 | `927abd5` | 217 | 4 | 256, 768 | 4 | 120 | 2,239,336 | 1.1 s | 95.6% | 75 | 2 | None |
 | `927abd5` | 218 | 4 | 2,048, 2,000 |  | 60 | 1,597,395 | 0.2 s | 98.7% | 2 | 0 | None |
+| `bfd4384` | 219 | 1 | 64, 256 |  | 60 | 1,017,638 | 1.5 s | 91.8% | 46 | 2 | None |
+| `bfd4384` | 220 | 4 | 64, 256 |  | 60 | 813,455 | 2.4 s | 95.3% | 66 | 1 | None |
+| `bfd4384` | 221 | 1 | 128, 1,024 | 8 | 60 | 2,834,379 | 1.4 s | 93.2% | 1 | 0 | None |
+| `bfd4384` | 222 | 1 | 2,048, 5,000 | 2 | 60 | 5,205,248 | 0.1 s | 82.2% | 0 | 0 | None |
 
 With seed 209, the comparison of a page with its retained copy was cut to half a page, to show that the check finds such a bug. `--self-test` reported every doctored record with seeds 201 and 212.
 The traced runs 207, 208, 210 and 211 admitted 30 VMs.
@@ -499,7 +503,7 @@ Two observations were not traced:
 
 - With seed 215, three guests of 2 GiB needed 117 s after the last fault to finish their first write and read all memory. The check allows 120 s, and then kills a VM without reporting it.
   No access stalled for over 1.2 s. One VM was at [the limit of 204 segments](../docs/known-issues.md#the-budget-and-admission).
-- In six runs, up to ten compaction rounds ended early, because the new segment exceeded its reservation: by up to 0.3% with seed 215.
+- In six of the runs with seeds 207 to 218, up to ten compaction rounds ended early, because the new segment exceeded its reservation: by up to 0.3% with seed 215.
 
 ## Method and coverage
 
