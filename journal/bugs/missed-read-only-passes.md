@@ -26,6 +26,6 @@ A program that scans its memory from ever new threads has it evicted behind [the
 
 ## Tests
 
-`third_migration_leaves_the_guest_evicted`, `pass_continues_beyond_the_end_of_a_cancelled_one`,
+`third_migration_leaves_the_guest_evicted`, `pass_continues_over_resident_ranges_and_beyond_the_end_of_a_cancelled_one`,
 `pass_in_interleaved_packets_leaves_the_guest_evicted`, `pass_leaves_a_guest_of_many_regions_evicted`,
 `pass_leaves_a_guest_evicted_that_discards_pages_meanwhile` and `written_page_that_waits_for_the_service_keeps_no_clean_page_in_ram`.

@@ -20,4 +20,4 @@ A program with a new thread for each scan pays for 16 scans instead of 2. The 17
 
 ## Tests
 
-`memory_that_ever_new_threads_scan_stays`, beside `third_migration_leaves_the_guest_evicted`.
+`memory_stays_after_two_passes_of_one_thread_or_sixteen_of_ever_new_ones`, beside `third_migration_leaves_the_guest_evicted`.

@@ -16,4 +16,4 @@ The next request comes after 1 s. Meanwhile the VM is admitted at its full size,
 
 ## Test
 
-`registration_failures::client_without_a_spill_thread_is_admitted_at_its_full_size`
+`registration_failures::client_that_cannot_start_a_spill_thread_spills_and_restores`. Such a client [now spills all the same](../threads-of-a-vm.md).

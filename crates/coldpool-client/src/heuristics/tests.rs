@@ -255,6 +255,24 @@ fn preserved_holes_are_mapped_only_by_their_own_faults() {
 }
 
 #[test]
+fn reads_of_preserved_holes_get_neither_readahead_nor_a_bypass() {
+    let mut vm = Vm { page_kind: PageKind::PreservedHole, ..Vm::new(Access::Read) };
+    vm.touch_pages(0..1000);
+    assert_eq!((vm.fault_count, vm.restored_count, vm.bypasses.len()), (1000, 1000, 0));
+}
+
+#[test]
+fn strided_and_short_sequences_start_no_readahead() {
+    for page_indexes in [Vec::from_iter((0..1000).step_by(2)), vec![7, 8, 9, 500, 501, 502]] {
+        let (mut speculation, now) = (Speculation::new(true, 1), Instant::now());
+        for index in page_indexes {
+            record_reads(&mut speculation, index..index + 1, now);
+        }
+        assert_eq!(speculation.count_steps(), 0);
+    }
+}
+
+#[test]
 fn only_a_writer_of_fresh_huge_chunks_gets_a_bypass_and_only_where_that_is_safe() {
     for (access, can_bypass) in [(Access::Write, true), (Access::Write, false), (Access::Read, true)] {
         let speculation = Speculation::new(can_bypass, 1);
@@ -330,6 +348,24 @@ fn slow_traffic_and_other_requests_replay_nothing() {
     vm.evict_all();
     vm.touch_pages(draw_request(1, 2, 4).into_iter().take(2000));
     assert!(vm.restored_count <= 3000, "{} pages", vm.restored_count);
+}
+
+#[test]
+fn queued_replay_expires_with_its_wake_up() {
+    let (mut vm, pages) = (Vm::new(Access::Read), draw_request(1, 1, 0));
+    for _ in 0..3 {
+        vm.touch_pages(pages.iter().copied());
+        vm.evict_all();
+    }
+    let count_steps_after_read = |speculation: &mut Speculation, index: usize, now| {
+        record_reads(speculation, index..index + 1, now);
+        speculation.count_steps()
+    };
+    for index in &pages[..1000] {
+        count_steps_after_read(&mut vm.speculation, *index, vm.now);
+    }
+    assert!(count_steps_after_read(&mut vm.speculation, pages[1000], vm.now + FAULT_DURATION) > 0);
+    assert_eq!(count_steps_after_read(&mut vm.speculation, pages[1001], vm.now + Duration::from_secs(10)), 0);
 }
 
 #[test]

@@ -24,6 +24,8 @@ struct Vm {
     working_set_bytes: usize,
     is_incompressible: bool,
     shares_segments: bool,
+    /// Other VMs hold each of its shared segments too.
+    has_other_holders: bool,
     /// Stall per tick that does not depend on its allowance.
     background_stall_microseconds: usize,
     /// It finishes no reclaim, as on saturated cores.
@@ -59,7 +61,11 @@ impl Vm {
             region_bytes: self.region_bytes,
             owned_segment_bytes: footprint.owned_segment_bytes.unwrap_or(0),
             shared_segment_bytes: if self.shares_segments { segment_bytes } else { 0 },
-            exclusive_segment_bytes: if self.shares_segments { segment_bytes } else { 0 },
+            exclusive_segment_bytes: if self.shares_segments && !self.has_other_holders {
+                segment_bytes
+            } else {
+                0
+            },
             spilled_bytes: self.spilled_bytes,
             stall_microseconds: self.stall_microseconds,
             is_under_pressure: self.pressure_tick_count > 0,
@@ -346,6 +352,17 @@ fn vms_within_their_shares_pay_for_a_slow_thrashing_one_only_after_a_timeout() {
         assert_eq!(host.list_lost_mebibytes()[..QUIET_VM_COUNT].iter().any(|mib| *mib > 0), should_pay);
         assert_eq!(host.vms[QUIET_VM_COUNT + 1].resident_bytes, 150 * MIB);
     }
+}
+
+#[test]
+fn known_issue_vm_that_boots_beside_segments_of_several_holders_takes_from_vms_within_their_shares() {
+    let mut host = Host::start_with_quiet_vms(4096, None);
+    host.start_vm(Vm { shares_segments: true, has_other_holders: true, ..Vm::new(8192, 8192) });
+    host.run_for(150);
+    assert_eq!(host.list_lost_mebibytes()[..QUIET_VM_COUNT], [0; QUIET_VM_COUNT]);
+    host.start_vm(Vm::new(1024, 150));
+    host.run_for(10);
+    assert!(host.list_lost_mebibytes()[..QUIET_VM_COUNT].iter().any(|mib| *mib > 0), "the issue is fixed");
 }
 
 #[test]

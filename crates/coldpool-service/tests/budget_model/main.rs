@@ -367,7 +367,7 @@ impl BudgetModel {
             {
                 consume(&mut bounds.touch_count)?;
                 let vm = &mut vms[index];
-                vm.footprint.charged_bytes = REGION_BYTES - vm.footprint.spilled_bytes;
+                (vm.footprint.charged_bytes, vm.footprint.spilled_bytes) = (REGION_BYTES, 0);
                 vm.spill_pages(vm.footprint.get_used_bytes().saturating_sub(vm.allowance.get_bytes()));
                 vm.send_report();
             }

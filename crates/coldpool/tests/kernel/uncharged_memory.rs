@@ -81,6 +81,6 @@ fn known_issue_start_with_a_budget_below_the_segments_exceeds_it() -> Result<()>
     let result = (status.committed_bytes <= 48 * MIB).then_some(()).context("the budget is exceeded");
     assert!(result.is_ok() || status.admissible_bytes == 0, "a VM is admissible beyond the budget");
     host.restart_with_config(|config| config.budget_mib = 256)?;
-    vms[1].verify_all()?;
+    vms.iter_mut().try_for_each(|vm| vm.verify_all().map(drop))?;
     expect_failure("the budget is exceeded", result)
 }
