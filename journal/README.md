@@ -116,5 +116,6 @@ Each entry records one design decision: the problem, every option with its numbe
 |---|---|
 | [KVM guests in an emulated host](emulated-host.md) | KVM guests run in an emulated AMD host |
 | [An independent check of the promises](independent-check.md) | A second load and checker, which share no code with the fault harness; and the tests that became weaker after 0.3.0 |
+| [Tests that changed with records on disk and the new prefetching](changed-tests.md) | Which became weaker, which were restored, and which planted bugs are caught |
 | [Do the regression tests fail with the first release?](regression-tests.md) | Whether the regression tests fail with the first release |
 | [What can end the service](service-panic-review.md) | An audit of what can end the service |

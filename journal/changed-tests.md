@@ -7,6 +7,7 @@ A review of every test that was changed or removed between `62eadae` and `56f60c
 
 | Test | What it no longer catches |
 |---|---|
+| The model's `guest_reads_its_last_write_beside_discards_and_every_background_step` | Its second background thread draws from 12 steps instead of 9, in as many schedules, so each earlier step runs a quarter less often. See [the missed plant](#planted-bugs) |
 | `repeat_until_prefetched`, in the end-to-end tests of prefetching | A first wake-up that prefetches nothing. It now runs two wake-ups that teach the working set. The filling of blocks, which serves a first wake-up, is tested only in simulated time |
 | `refaults_that_outlast_a_wake_up_prefetch_nothing_until_they_pause`, removed | Prefetching that goes on through lasting fast refaults. That time limit is gone; the remaining tests bound the unused pages of scattered faults and of another request |
 | `active_windows_stay_within_the_worker_limit`, removed | More active steps than workers. Each worker claims one step, and no test checks the limit of 16 in `count_steps` |
@@ -26,7 +27,7 @@ A review of every test that was changed or removed between `62eadae` and `56f60c
 |---|---|
 | The budget model's `Touch` step | It left spilled pages on the disk, so it did nothing to a VM that had spilled all. It now brings them back |
 | `known_issue_start_with_a_budget_below_the_segments_exceeds_it` | It needs two holders of each segment now, and read the pages of only one |
-| The known issue of a VM that boots beside segments | It was recorded as fixed, but remains for segments that several VMs hold. It has its test and its row again |
+| The known issue of a VM that boots beside segments | It was recorded as fixed, but remains for segments that several VMs hold. In the simulation, quiet VMs then lose pages even before another VM boots. It has a test and a row again |
 | `strided_and_short_sequences_start_no_readahead`, `queued_replay_expires_with_its_wake_up` | They had no successor among the new heuristics |
 | `preserved_holes_are_mapped_only_by_their_own_faults` | It runs without a bypass, as at `62eadae`. A second test now checks reads where a bypass is possible |
 
@@ -48,3 +49,12 @@ A review of every test that was changed or removed between `62eadae` and `56f60c
 
 ## Planted bugs
 
+Every plant of `tools/check-planted-bugs` still matched the source, but `reservation-ends-before-install` no longer compiled. `--match-only` cannot see that.
+
+| Plants | Result |
+|---|---|
+| 24 of the model's 25 | Caught. `install-without-recheck` failed a load before it mapped wrong bytes, and now expects either |
+| `lazily-freed-page-staged` | **Missed.** The same build then failed in one of three repetitions, so the seed does not fix the schedule. Whether the rarer steps are the cause is not known; a scenario for lazily freed pages alone is the next step |
+| A skipped page checksum, and two in `direct_discards.rs`, all new | Caught by end-to-end tests. The model has no direct discard |
+| The first three of the budget model | Caught, before the `Touch` step was restored |
+| The other seven of the service's tests, and the 15 of the fault harness | Not run, so they may not compile either |

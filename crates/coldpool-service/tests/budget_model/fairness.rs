@@ -355,13 +355,10 @@ fn vms_within_their_shares_pay_for_a_slow_thrashing_one_only_after_a_timeout() {
 }
 
 #[test]
-fn known_issue_vm_that_boots_beside_segments_of_several_holders_takes_from_vms_within_their_shares() {
+fn known_issue_segments_of_several_holders_take_from_vms_within_their_shares() {
     let mut host = Host::start_with_quiet_vms(4096, None);
     host.start_vm(Vm { shares_segments: true, has_other_holders: true, ..Vm::new(8192, 8192) });
     host.run_for(150);
-    assert_eq!(host.list_lost_mebibytes()[..QUIET_VM_COUNT], [0; QUIET_VM_COUNT]);
-    host.start_vm(Vm::new(1024, 150));
-    host.run_for(10);
     assert!(host.list_lost_mebibytes()[..QUIET_VM_COUNT].iter().any(|mib| *mib > 0), "the issue is fixed");
 }
 
