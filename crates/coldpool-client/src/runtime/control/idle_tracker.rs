@@ -104,8 +104,9 @@ impl IdleTracker {
         if self.review_time.is_none_or(|time| time + threshold / 2 <= self.last_tick) {
             self.review_time = Some(self.last_tick);
             self.count_vcpus(shared);
-            // Without the service, a copy is the only way to free a page without the disk.
-            if shared.is_connected() {
+            // Without the service, a copy is the only way to free a page without the disk. The pages of a repeated
+            // pass look like early returns, but are about to leave.
+            if shared.is_connected() && !shared.lock().speculation.is_in_pass(self.last_tick) {
                 shared.visit_chunks(ChunkFilter::Kept, |state, chunk| {
                     state.shards[chunk].drop_expired_copies(chunk)
                 });
