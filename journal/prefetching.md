@@ -56,6 +56,9 @@ Waiting for the shortage was too late: by then the VM had sent records to the di
 
 With 24 VMs at 1.33 on the same cores, in one run each, `995ff74` woke in 3.2 s against 10.6 s for release 0.3.0, and read in 7.4 s against 16.5 s. The clients took 10.6 and 25.9 CPU-seconds, against 32 and 55.
 
+At full size on 32 reserved cores, one run of a nearby commit woke in 6.0 s and read in 15.6 s, against 19.9 and 35.2 s in an earlier run of 0.3.0. The clients took 151 and 427 CPU-seconds.
+The read still wrote 3 GiB to the disk, so it does not avoid the shortage there. That was not traced.
+
 ## Evicting behind a reader
 
 A page that is decoded for a pass or for such a scan is also copied into a cache of 3 to 9 MiB, by its segment and index. The eviction still moves the page first and compares every byte, but takes the copy instead of decoding.
