@@ -57,4 +57,4 @@ Every plant of `tools/check-planted-bugs` still matched the source, but `reserva
 | `lazily-freed-page-staged` | **Missed.** The same build then failed in one of three repetitions, so the seed does not fix the schedule. Whether the rarer steps are the cause is not known; a scenario for lazily freed pages alone is the next step |
 | A skipped page checksum, and two in `direct_discards.rs`, all new | Caught by end-to-end tests. The model has no direct discard |
 | The first three of the budget model | Caught, before the `Touch` step was restored |
-| The other seven of the service's tests, and the 15 of the fault harness | Not run, so they may not compile either |
+| The other seven of the service's tests, and the 15 of the fault harness | They compile, but were not run |
