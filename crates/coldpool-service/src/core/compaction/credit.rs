@@ -5,6 +5,8 @@
 //! A scope that shrinks may also encode one page for each that it lacks of its largest size, since it may never
 //! publish again. Under churn, compaction therefore encodes at most one page per page published.
 
+use coldpool_segment::PAGE_SIZE;
+
 use super::Histories;
 use crate::core::Context;
 use crate::core::registry::ScopeKey;
@@ -34,7 +36,9 @@ impl EncodingCredit {
             copy_count += if history.is_claimed { page_count } else { 0 };
         }
         // The sources and the outputs of a round have the same pages.
-        self.peak_page_count = self.peak_page_count.max(stored_count - copy_count);
+        // Garbage that awaits its round is no part of the scope's size.
+        let page_count = (stored_count - copy_count).min(get_max_page_count(scope, context));
+        self.peak_page_count = self.peak_page_count.max(page_count);
         let lost_count = self.peak_page_count.saturating_sub(stored_count);
         let has_shrunk = lost_count > self.peak_page_count / MIN_LOSS_DIVISOR;
         (self.published_count + if has_shrunk { lost_count } else { 0 })
@@ -44,4 +48,12 @@ impl EncodingCredit {
     pub fn record_encodings(&mut self, page_count: usize) {
         self.encoded_count += page_count;
     }
+}
+
+/// An isolated VM has no more live pages than its regions.
+fn get_max_page_count(scope: ScopeKey, context: &Context) -> usize {
+    let ScopeKey::Private(owner) = scope else { return usize::MAX };
+    let report = context.registry.get_clients().get(&owner).and_then(|client| client.report.as_ref());
+    let region_bytes = report.map(|report| report.statistics.region_bytes).filter(|bytes| *bytes > 0);
+    region_bytes.map_or(usize::MAX, |bytes| bytes / PAGE_SIZE)
 }
