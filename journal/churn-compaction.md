@@ -35,6 +35,9 @@ Each published page pays for one encoding (`credit.rs`). Settling uses it, unles
 | Credit from publications only | A scope that only shrinks could never free its retained records |
 | **That, plus what a scope lacks of its largest size, from a fifth on** | Garbage that comes and goes explains up to a fifth, and made the first version exceed the bound |
 
+The test on processes once exceeded the bound by 101 of 6,656 pages, in a run with 18 rounds instead of the usual 23 to 28. The likely cause is garbage of more than a fifth, whose collection looked like shrinking; 40 further runs did not repeat it.
+An isolated VM's largest size is now limited to its regions, and a client that drops more than 1/32 of its references reports every 200 ms instead of every second.
+
 A query now reads only tables. Retained records are those without a fingerprint, and count as garbage only with the credit to free them, and from 1/16 of the live bytes on.
 Random rewrites of evicted pages on a nearly full host cost 210 µs each and 5.0 bytes per byte published, against 82 µs in address order.
 

@@ -21,6 +21,7 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(200);
 /// saves 3 µs per fault.
 const MIN_SMALL_CHANGE_COUNT: usize = 3;
 const MAX_SMALL_CHANGE_BYTES: usize = 4 << 20;
+const SMALL_GARBAGE_DIVISOR: usize = 32;
 const STEADY_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const PRESSURE_REPORT_INTERVAL: Duration = Duration::from_millis(10);
 /// A page under `MADV_FREE` can stay `Discarding` indefinitely, and a long-term pin can last, so their end is not looked for often.
@@ -173,6 +174,11 @@ impl ControlThread {
                 stall_microseconds: state.get_stall_duration().as_micros().try_into().unwrap_or(u64::MAX),
             },
         });
+        // Garbage changes no use, and is collected only once it is reported.
+        let dropped_count: usize = report.dropped_references.iter().map(|(_, count)| count).sum();
+        if dropped_count > counts.evicted / SMALL_GARBAGE_DIVISOR {
+            self.reporter.small_change_count = 0;
+        }
         let count_pages = || state.shards.iterate_shards().map(Shard::count_working_set_pages).sum::<usize>();
         let policy_report = PolicyReport {
             max_stall: self.settings.get_effective_max_stall(),
