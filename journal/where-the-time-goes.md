@@ -173,3 +173,79 @@ Against the two runs of 0.3.0 without steal time. Except for the first, their ca
 
 The settled pool is smaller, at 13.0 to 13.2 GiB against 13.7. The slowest access of the wake-up took 1.4 to 1.8 s, against 2.3 to 4.2.
 Waking up and reading are now 43% of the job, and furthest from their limits, so they should be profiled next.
+
+## Segments written by the VMs, and learned prefetching, `927abd5`
+
+300 VMs with 75 GiB in a budget of 54, on 32 reserved cores of AMD EPYC (family 25) with Linux 6.18. **150 GiB was not run**, for lack of time, and no profile was taken.
+Release 0.3.0 and this commit alternated, three runs each, and every page was correct. Later changes, such as `dd27a3b` and `e6c6c6a`, are not in these figures.
+
+The first run of 0.3.0 came first after the boot, and had up to 23% of steal time in a phase, so that pair is not compared. No phase of another run had more than 4%, and the third pair had none.
+The ratios are those of the medians, and in parentheses those of the second and third pairs.
+
+| Last VM in runs 1, 2 and 3, s | 0.3.0 | `927abd5` | Ratio | Limit, s |
+|---|---|---|---|--:|
+| First fill | 26.5, 8.3, 8.8 | 1.9, 2.1, 1.8 | 0.22 (0.25, 0.20) | 1.4 |
+| First storm | 26.5, 10.2, 10.8 | 5.0, 5.1, 4.6 | 0.46 (0.50, 0.43) | 1.8 to 2.9 |
+| Second fill | 19.7, 9.3, 9.1 | 4.3, 3.5, 2.7 | 0.38 (0.38, 0.30) | 1.4 |
+| Second storm | 23.9, 11.1, 12.3 | 5.2, 5.9, 4.4 | 0.42 (0.53, 0.36) | 1.8 to 2.9 |
+| Settle | 121.1, 64.0, 61.4 | 38.8, 39.5, 33.2 | 0.61 (0.62, 0.54) | 27 |
+| Wake | 27.5, 21.6, 19.8 | 6.1, 6.1, 5.3 | 0.28 (0.28, 0.27) | 1.9 |
+| Read | 42.5, 37.2, 28.4 | 16.6, 15.8, 13.9 | 0.42 (0.42, 0.49) | 3.4 |
+| The job, with 19 s of scattered reads | 307, 181, 170 | 97, 97, 85 | 0.54 (0.54, 0.50) | |
+
+| Against the targets | 0.3.0 | `927abd5` | Ratio | Target |
+|---|---|---|---|---|
+| Both storms, s | 50.4, 21.3, 23.1 | 10.2, 11.0, 9.0 | 0.44 (0.52, 0.39) | 0.4: missed |
+| Service and clients from the first fill until settled, CPU-s | 2,727, 2,224, 2,212 | 1,435, 1,486, 1,232 | 0.65 (0.67, 0.56) | 0.6: missed |
+| Wake and read, s | 70.0, 58.8, 48.2 | 22.7, 21.9, 19.2 | 0.37 (0.37, 0.40) | 1/3: met by the wake alone |
+| Client CPU per read at 200,000/s, µs | 93, 94, 91 | 87, 87, 86 | 0.93 (0.93, 0.94) | 0.7: missed |
+| The same at 20,000/s | 91, 91, 79 | 90, 93, 76 | 0.99 (1.01, 0.97) | |
+
+The first run, one of two with the median total:
+
+| Phase | Half, 90%, last, s | Limit, s | Over it | Cores: user, kernel, idle, % | vCPUs: running, queued, blocked, % | VMs: guest, client, uninterruptible, asleep, % | CPU-s: service, clients, guests | Tail | GiB after |
+|---|---|--:|--:|---|---|---|---|--:|--:|
+| Fill 37.5 GiB | 1.8, 1.9, 1.9 | 1.4 | 1.4x | 33, 66, 1 | 5, 92, 2 | 97, 0, 0, 3 | 1, 8, 51 | 1.0 | 38.3 |
+| Storm | 4.1, 4.8, 5.0 | 1.8 to 2.9 | 1.7x to 2.8x | 58, 32, 9 | | 0, 48, 0, 52 | 1, **139**, 0 | 1.3 | 12.7 |
+| Fill 37.5 GiB | 3.4, 4.1, 4.3 | 1.4 | 3.1x | 19, **78**, 3 | 5, 77, 19 | 64, 11, 0, 25 | 1, 36, 91 | 1.4 | 49.2 |
+| Storm | 4.2, 4.9, 5.2 | 1.8 to 2.9 | 1.8x to 2.9x | 59, 32, 9 | | 0, 48, 0, 52 | 1, **142**, 0 | 1.3 | 24.3 |
+| Settle 75 GiB | 38.8 | 27 | 1.4x | 81, 9, 10 | | | 861, 244, 0 | | 12.9 |
+| Wake: write 30 GiB | 5.5, 5.8, 6.1 | 1.9 | 3.2x | 69, 30, 0 | 1, **93**, 6 | 84, 13, 1, 2 | 3, **154**, 33 | 1.1 | 45.0 |
+| Read 75 GiB | 12.2, 13.5, 16.6 | 3.4 | 4.9x | 56, 43, 0 | 0, 20, **80** | 33, 63, 2, 1 | 25, **443**, 33 | 1.4 | 47.2 |
+
+| Scattered reads, runs 1, 2 and 3 | Release | Access p50, µs | Access p99, ms | p99 from arrival, ms | Maximum, ms | Steal, % |
+|---|---|---|---|---|---|---|
+| 20,000/s, Zipf over 200 VMs | 0.3.0 | 91, 99, 83 | 0.33, 0.33, 0.26 | 0.43, 0.43, 0.33 | 5.3, 2.9, 4.1 | 0 |
+| | `927abd5` | 91, 99, 76 | 0.33, 0.36, 0.28 | 0.43, 0.47, 0.36 | 2.0, 3.8, 2.4 | 0 |
+| The same across a restart | 0.3.0 | 108, 117, 83 | 0.43, 0.43, 0.30 | 0.56, 0.56, 0.40 | 5.8, 8.2, 2.9 | 0 |
+| | `927abd5` | 99, 99, 70 | 0.36, 0.36, 0.28 | 0.51, 0.51, 0.40 | **12, 12, 12** | 0 |
+| 200,000/s, uniform | 0.3.0 | 235, 235, 197 | 1.6, 1.4, 1.1 | 2.9, 2.7, 1.9 | 33, 18, 18 | 0, 1, 0 |
+| | `927abd5` | 235, 235, 181 | 1.7, 1.9, 0.94 | **3.2, 3.4**, 1.4 | 18, 16, 15 | 3, 4, 0 |
+
+The peak was 50.0 to 50.2 GiB, against 51.3 to 51.6. Disk waits were 1% or less. The slowest access of the wake-up took 0.3 to 0.6 s, against 1.4 to 2.5.
+
+### What stands in the way
+
+The first fill and settling are within twice their limits, and the storms within twice the upper estimate of theirs. In none of the seven phases were more than 11% of the cores idle, so what remains is work.
+
+- **A storm costs 12 to 17 µs per page**, against 27 to 30 in 0.3.0 and a limit of 6 to 9.5. Nearly all of it is in the clients, which [write their own segments](written-segments.md), and the kernel has a third of the cores.
+  Half of the VMs sleep, but only a tenth of the cores idle.
+- **The second fill takes 1.9 to 3.1 times its limit.** It ends near the budget, and 1.5 to 2.1 GiB are evicted during it, so the clients take four times the CPU time of the first fill.
+  The guests' own time also varied from 52 to 91 CPU-s, with the kernel's share of the cores. That was not traced.
+- **Settling is 77% of the CPU time until the pool is settled**, at 13 to 15 CPU-s per GiB, so that target depends on [the dense encoder](dense-codec.md#the-limit-and-what-is-in-the-way).
+- **Waking up costs the clients 17 to 20 µs for each written page**, against 58 to 68 in 0.3.0 and a limit of 8. No core idles, and most of the time is in user space. The guests queue for a core behind that work.
+- **The read is furthest from its limit**: the clients take 36 to 42 µs for each page that was evicted at its start. The limit counts only restoring, but 75 GiB do not fit in the budget,
+  so at least 30 GiB are [evicted again behind the readers](prefetching.md#evicting-behind-a-reader), and 2.7 to 3.3 GiB are written to disk. The guests are blocked for 80% of their time.
+- **Only the read has a long tail**: 2.4 to 3.1 s after the 90th percentile, against at most 0.5 s in the other phases. The last tenth had 1.4 times the mean CPU time, so they had more work.
+- **A scattered fault costs nearly what it did.** [Its profile](fault-cost.md#where-the-time-goes) shows cold caches.
+
+### Regressions
+
+| | 0.3.0 | `927abd5` |
+|---|--:|--:|
+| Memory after the two storms, until it settles | 8.5 and 16.2 GiB | 12.7 and 24.3 GiB |
+| Written to disk in the read | 0.1 to 0.8 GiB | 2.7 to 3.3 GiB |
+| Written to disk in the wake and the read together | 0.2 to 3.5 GiB | 3.2 to 3.8 GiB |
+| Slowest access across a restart, not traced | 2.9 to 8.2 ms | 12 ms |
+
+The p99 from arrival at 200,000 reads/s was worse in the two runs with steal time, and better in the one without, so these runs do not decide it. The settled pool is smaller, at 12.9 to 13.1 GiB against 13.7 to 13.8.
