@@ -19,6 +19,8 @@ A Debian guest of 1 GiB under TCG inflates its balloon by 768 MiB. Single runs, 
 Staging one page takes about 14 system calls and two TLB flushes. With the lookahead, a discard is one `madvise` on the staging area, as without the pool, and four changes of the signal mask.
 The lookahead has no state: it is as long as the hole behind the page, so it doubles along a run.
 
+With [runs restored by their fault](prefetching.md), at `d58a1fd`, the evicted guest took 2.8 s against 0.9 s without the pool. That is 3.1 times, and the aim was 3.
+
 ## Wrong guess
 
 "The pages of an evicted guest are discarded without a system call, so it is the fast case." Debian's kernel zeroes each page that it allocates, also for the balloon. So every page is first restored, and then discarded.

@@ -52,6 +52,8 @@ The costs: the encoding and the fast segments are charged to the VM's cgroup, an
 
 The run at an overcommit of 2 and the one with 1.25 credits failed the job's check that 99% of all pages are in segments when the second storm ends. In a repetition of the first with 32 VMs, the second fill had moved
 records to the disk, and 3% of the pages were still there or passing through RAM. In another, 2% were still resident three seconds later. Probably pages that return from the disk outside the range of an eviction are not all stored again; that was not traced, and 0.3.0 passes.
+By the source there are three causes. The check runs while records outside the evicted range are still on their way back. `PressureReclaim::run_turn` forgets the returned pages whenever it sees a shortfall,
+even one that a grant ends a moment later. And their job drops a batch that saves little. Returning records to a segment directly, instead of through guest RAM, would remove all three.
 
 Of the samples of `9463659`, LZ4 took 26% to encode and 9% to decode, `pread` 11% (mostly of bases), splitting and freeing pages 9%, copies, hashes and comparisons 9%, and writing the segment 5%.
 At 13.8 µs per page, the limit of 0.25 needs a codec that is twice as fast, and validation of base pages without two system calls each.
